@@ -41,6 +41,7 @@ mod node;
 mod packer;
 mod priority;
 mod quarantine;
+pub mod repair;
 mod replication;
 mod resend_budget;
 mod response;

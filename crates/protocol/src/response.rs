@@ -19,6 +19,8 @@ pub struct RunReport {
     pub is_sleeping: bool,
     pub why_stuck: Option<String>,
     pub awaited_signals: Vec<String>,
+    /// Those that an operator may settle, by position and name.
+    pub stuck_steps: Vec<(u32, String)>,
     pub started: Option<WallTime>,
     pub ended: Option<WallTime>,
     pub labels: Labels,

@@ -55,6 +55,12 @@ pub struct Settings {
     pub restored_at: Option<crate::WallTime>,
     /// The restored cluster had not begun when this node started, so that time moves on until it does.
     pub is_just_restored: bool,
+    /// Whether a defect in a step fails the step. It is off, since the run could then not be mended by a deploy. It is for code that
+    /// catches such failures (`journal/repair.md`).
+    pub fails_on_defects: bool,
+    /// Whether a run that succeeds keeps its steps' values, as others do. It is off, since each ending would grow by its journal.
+    /// Turn it on to inspect or fork successes (`journal/repair.md`).
+    pub keeps_values: bool,
 }
 
 impl Default for Settings {
@@ -82,6 +88,8 @@ impl Default for Settings {
             restored_shards: 0,
             restored_at: None,
             is_just_restored: false,
+            fails_on_defects: false,
+            keeps_values: false,
         }
     }
 }

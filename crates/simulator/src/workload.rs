@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidewater_protocol::{Application, Layout, Outcome, Request};
+use tidewater_protocol::{Application, Layout, Outcome, Request, Response};
 
 use crate::{Cluster, Dice, Violation};
 
@@ -37,6 +37,9 @@ pub trait Workload {
     /// Whether a [sweep](crate::sweep()) also runs a share of its seeds with the services in workers.
     const RUNS_IN_WORKERS: bool = false;
 
+    /// Whether a defect fails its step, as under `up --fail-on-defect`. Otherwise it pauses its run.
+    const FAILS_ON_DEFECTS: bool = false;
+
     /// Called once for each seed.
     fn new(dice: &mut Dice) -> Self;
 
@@ -63,6 +66,16 @@ pub trait Workload {
 
     /// Workflows need ids of their own, even if they are of different kinds.
     fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request;
+
+    /// What to send within a second of a request's last response, as a client or an operator would. It must come to an end.
+    fn follow_up(
+        &mut self,
+        _exchange: (&Request, &Response),
+        _cluster: &mut Cluster,
+        _dice: &mut Dice,
+    ) -> Vec<Request> {
+        vec![]
+    }
 
     /// How long a workflow may sleep in all, if that is more than a few seconds. It is waited out after the faults.
     fn longest_sleep(&self) -> Duration {

@@ -13,6 +13,7 @@
 
 #![warn(missing_docs)]
 
+mod check;
 mod client;
 mod cluster;
 mod elsewhere;
@@ -34,12 +35,14 @@ mod timelines;
 mod up;
 mod worker;
 
+pub use check::{CheckArgs, run_check};
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
 pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, SharingArgs, WorkerInfo};
 pub use elsewhere::Elsewhere;
 pub use error::Error;
 pub use http::client::{Followed, StreamReader};
 pub use http::client::{HttpClient, HttpError};
+pub use http::operator::repairs::{Repair, Settlement, StepName};
 pub use http::operator::search::RunFilter;
 pub use http::server::answerer;
 pub use node::{NodeArgs, run_node};
@@ -59,6 +62,7 @@ pub use tidewater_protocol::{
     StepId, Table, Unavailable, Unclear, Until, Value, View, Workflow, grown_shard_number,
     history::Standing,
     queued,
+    repair::ForkRequest,
     schedules::{Missed, Overlap, Schedule},
     shard_number, shared_instance_number,
 };

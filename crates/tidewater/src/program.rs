@@ -34,6 +34,8 @@ enum Command {
     Node(NodeArgs),
     /// Serve this program's code to a cluster whose nodes do not have it
     Worker(WorkerArgs),
+    /// Replay the cluster's live runs on a new build, and name those that would not fit. It changes nothing
+    Check(crate::CheckArgs),
     #[command(flatten)]
     Operator(OperatorCommand),
 }
@@ -123,6 +125,7 @@ impl Program {
             Command::Worker(args) => {
                 run_described(&args, &api.with_signal_checks(application), |manifest| api.describe(manifest))
             }
+            Command::Check(args) => crate::run_check(&args, &application),
             Command::Operator(command) => command.run(&crate::up::with_every_service(&application, &services)),
         }
     }

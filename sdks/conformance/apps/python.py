@@ -22,6 +22,7 @@ from tidewater import (
     Cluster,
     Failure,
     Flow,
+    Fork,
     Limit,
     NoReply,
     NotFound,
@@ -29,6 +30,7 @@ from tidewater import (
     Retry,
     RunFailed,
     Service,
+    Settle,
     Signal,
     Stream,
     View,
@@ -534,10 +536,27 @@ def make(client, method, name, id, rest):
         case "history":
             with operator() as privileged:
                 return describe_history(privileged.history(workflow, id=id))
+        case "retry" | "settle" | "fork" | "repair-all" | "values":
+            with operator() as privileged:
+                return repair(privileged, method, workflow, id, rest)
         case "runs":
             with operator() as privileged:
                 return [run.id for run in privileged.runs(workflow=workflow, labels={rest[0]: id})]
     raise ValueError(f"there is no request `{method}`")
+
+
+def repair(client, method, workflow, id, rest):
+    match [method, *rest]:
+        case ["retry"]:
+            return client.retry(workflow, id=id).outcome
+        case ["settle", settlement]:
+            return client.settle(workflow, Settle(**settlement), id=id).outcome
+        case ["fork", options]:
+            return client.fork(workflow, Fork(**options), id=id)
+        case ["repair-all", [word, *details]]:
+            order = {"settle": Settle, "fork": Fork}[word](**details[0]) if details else word
+            return [[it.id, it.outcome, it.fork] for it in client.repair_all(order, labels={"batch": id})]
+    return [[it.key, it.input, it.result] for it in client.history(workflow, id=id, values=True).steps]
 
 
 async def outcomes_of(workflow, prefix, count, input, *, starts):

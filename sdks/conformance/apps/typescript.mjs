@@ -337,6 +337,8 @@ function describeHistory({ run: { status, labels }, input, output = null, steps,
   return { status, labels, input, output, steps: steps.map(row), events: events.map((it) => it.kind) };
 }
 
+const settlementOf = ({ in_doubt: inDoubt, ...settlement }) => ({ ...settlement, inDoubt });
+
 async function obey(patienceMs) {
   const operator = () => new Client(loadCluster(process.env.TIDEWATER_CLUSTER, { asOperator: true }));
   const client = new Client(undefined, { patienceMs });
@@ -375,6 +377,18 @@ async function obey(patienceMs) {
       schedules: async () => (await client.schedules()).map((it) => it.id),
       query: () => client.query(step(name), { key: id }),
       history: () => operator().history(workflow, { id }).then(describeHistory),
+      retry: async () => (await operator().retry(workflow, { id })).outcome,
+      settle: async () => (await operator().settle(workflow, settlementOf(first), { id })).outcome,
+      fork: () => operator().fork(workflow, { id, fromStep: first.from_step, undone: first.undone }),
+      async "repair-all"() {
+        const repair = first.length > 1 ? { [first[0]]: first[1] } : first[0];
+        const repaired = await operator().repairAll(repair, { labels: { batch: id } });
+        return repaired.map((it) => [it.id, it.outcome, it.fork ?? null]);
+      },
+      async values() {
+        const { steps } = await operator().history(workflow, { id, values: true });
+        return steps.map(({ key = null, input = null, result = null }) => [key, input, result]);
+      },
       runs: async () => (await operator().runs({ workflow, labels: { [first]: id } })).map((it) => it.id),
     };
     const answer = await requests[method]().then(

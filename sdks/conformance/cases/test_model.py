@@ -48,12 +48,6 @@ def test_a_refusal_drops_its_writes_unless_it_keeps_them(app, key, how, kept):
     assert app.run(seq(["catch", refused], act(key, ["get", "a"], ["used"], ["taken"]))) == [failure("no"), kept]
 
 
-def test_an_exception_in_a_handler_fails_its_step_as_a_defect(app, key):
-    caught, row = app.run(seq(["catch", act(key, ["set", "a", 1], ["throw"])], act(key, ["get", "a"])))
-    assert (caught["kind"], caught["in_doubt"], row) == ("defect", False, [None])
-    assert "a bug" in caught["reason"]
-
-
 def test_a_handler_that_reads_outside_is_tried_until_it_succeeds(app, key):
     app.outside.answer("ask", key, HANG_UP, HANG_UP, 7)
     assert app.run(call("store/ask", key)) == 7

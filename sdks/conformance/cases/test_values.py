@@ -47,12 +47,12 @@ def test_the_order_of_fields_does_not_make_another_input_and_a_last_digit_does(a
 
 
 def test_a_value_that_json_cannot_hold_is_refused(app, key):
-    assert app.run(["catch", act(key, ["set-nan"])])["kind"] == "defect"
+    app.start(["catch", act(key, ["set-nan"])]).paused_for("`store/act` has a defect")
 
 
 @pytest.mark.parametrize("wrong", ["1", 1.5, True, None])
 def test_an_input_of_another_type_is_refused_and_not_converted(app, key, wrong):
-    assert app.run(["catch", call("store/add", key, wrong)])["kind"] == "defect"
+    app.start(["catch", call("store/add", key, wrong)]).paused_for("`store/add` has a defect")
     assert app.total(key) == 0
 
 

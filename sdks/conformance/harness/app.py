@@ -80,6 +80,9 @@ class App:
         """Runs a script that must succeed, and returns its output."""
         return self.client.request("run", "flows/script", id or self.name(), script)
 
+    def run_named(self, id):
+        return Run(self, id)
+
     def total(self, key):
         return self.client.request("query", "store/total", key)
 
@@ -118,6 +121,17 @@ class Run:
 
     def history(self):
         return SimpleNamespace(**self._request("history"))
+
+    def values(self):
+        """Each step's key, input and result."""
+        return self._request("values")
+
+    def repair(self, order, *details):
+        """The outcome of an operator's `retry` or `settle`."""
+        return self._request(order, *details)
+
+    def fork(self, **options):
+        return Run(self._app, self._request("fork", options), self._workflow)
 
     def order(self, order):
         """An operator's `kill` or `resume`."""

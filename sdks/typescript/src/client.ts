@@ -14,6 +14,7 @@ import { type Failure, fromWire, type Logger, messageOf } from "./failure.js";
 import { type History, historyOf, queryOf, type RunFilter, type Runs, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
 import { checkQuestion, type Question } from "./questions.js";
+import { type ForkOptions, type Repair, type Repaired, requestOf, type Settlement } from "./repairs.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
 import { type Schema, validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
@@ -419,9 +420,46 @@ export class Client {
     return answerAs(handler.output, await this.#request({ method: "GET", path }, signal));
   }
 
-  /** What a run has done, whether or not it has ended. It needs the operator's token. */
-  async history(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<History> {
-    return historyOf(await this.#request({ method: "GET", path: `/v1/runs/${workflow.name}/${segment(id)}` }, signal));
+  /** What a run has done, with its steps' `values` if asked. It needs the operator's token. */
+  async history(workflow: Workflow<never, unknown>, options: RunOptions & { values?: boolean }): Promise<History> {
+    const path = `/v1/runs/${workflow.name}/${segment(options.id)}${options.values ? "?values=true" : ""}`;
+    return historyOf(await this.#request({ method: "GET", path }, options.signal));
+  }
+
+  /** Tries a paused run, or its stuck steps, again now. It needs the operator's token. */
+  async retry(workflow: Workflow<never, unknown>, options: RunOptions): Promise<Repaired> {
+    return this.#repair(workflow, "retry", options);
+  }
+
+  /** Gives a stuck step an outcome, unless the step gets its own first. It needs the operator's token. */
+  async settle<Out>(workflow: Workflow<never, unknown>, settle: Settlement<Out>, options: RunOptions): Promise<Repaired> {
+    return this.#repair(workflow, { settle }, options);
+  }
+
+  /** Runs an ended run again with the results that stand, and gives the new id. It needs the operator's token. */
+  async fork(workflow: Workflow<never, unknown>, options: RunOptions & ForkOptions): Promise<string> {
+    return String((await this.#repair(workflow, { fork: options }, options)).fork);
+  }
+
+  /** Repairs every run that passes the filters, and says what came of each. It needs the operator's token. */
+  async repairAll(repair: Repair, { signal, ...filter }: RunFilter & { signal?: AbortSignal }): Promise<Repaired[]> {
+    const [{ word, ...content }, query] = [requestOf(repair), queryOf(filter)];
+    const repaired: Repaired[] = [];
+    for (;;) {
+      const path = `/v1/runs/${word}?${query.toString()}`;
+      const answer: unknown = await this.#request({ method: "POST", path, ...content }, signal);
+      const page = answer as { runs: Repaired[]; next: string | null };
+      repaired.push(...page.runs);
+      if (page.next === null) return repaired;
+      query.set("from", page.next);
+    }
+  }
+
+  async #repair(workflow: Workflow<never, unknown>, repair: Repair, { id, signal }: RunOptions): Promise<Repaired> {
+    const { word, ...content } = requestOf(repair);
+    const path = `/v1/runs/${workflow.name}/${segment(id)}/${word}`;
+    const answer: unknown = await this.#request({ method: "POST", path, ...content }, signal);
+    return answer as Repaired;
   }
 
   /**

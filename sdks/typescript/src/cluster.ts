@@ -53,9 +53,9 @@ export function loadCluster(path: string, { asOperator = false } = {}): Cluster 
   }
 }
 
-/** By default the path in `TIDEWATER_CLUSTER`. */
+/** By default the path in `TIDEWATER_CLUSTER`. A program that `tidewater check` has started never gets the real cluster. */
 export function named(cluster: Cluster | string = process.env.TIDEWATER_CLUSTER ?? ""): Cluster | string | undefined {
-  return cluster === "" ? undefined : cluster;
+  return process.env.TIDEWATER_CHECK ?? (cluster === "" ? undefined : cluster);
 }
 
 /** With none named, it is the local cluster. */

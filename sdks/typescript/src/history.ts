@@ -31,6 +31,8 @@ export interface RunSummary {
   ended: Date | undefined;
   labels: Record<string, string>;
   rollbacks: number;
+  /** The steps that an operator may settle, if there are any. */
+  stuckSteps?: { position: number; name: string }[];
 }
 
 /** What a search has found. Only a list that may not be whole has either of these properties. */
@@ -51,6 +53,14 @@ export interface StepRecord {
   childId: string | undefined;
   sent: Date | undefined;
   returned: Date | undefined;
+  /** Its outcome is one that an operator gave it. */
+  settled?: true;
+  /** The run is a fork, and did not send this step. */
+  reused?: true;
+  /** This and the next two come only with `values`. A chain has only its first input and its last result. */
+  key?: string;
+  input?: Json;
+  result?: Json;
 }
 
 /** A signal, a timer, a rollback, or anything else in a history that is not a step. */
@@ -69,11 +79,15 @@ export interface History {
   output: Json | undefined;
   steps: StepRecord[];
   events: RunEvent[];
+  /** Why its steps have no values, though those were asked for. */
+  noValues?: string;
 }
 
 type UnixMicros = number | bigint | null;
 
-interface WireStep extends Pick<StepRecord, "name" | "outcome" | "attempts"> {
+const OPTIONAL = ["settled", "reused", "key", "input", "result"] as const;
+
+interface WireStep extends Pick<StepRecord, "name" | "outcome" | "attempts" | (typeof OPTIONAL)[number]> {
   error: string | null;
   last_call_error: string | null;
   child?: { id: string };
@@ -86,12 +100,14 @@ interface WireRun extends Pick<RunSummary, "workflow" | "id" | "state" | "status
   stuck?: boolean;
   reason: string | null;
   waiting_for: string[];
+  stuck_steps?: { position: number; name: string }[];
   started_unix_micros: UnixMicros;
   ended_unix_micros: UnixMicros;
   history?: {
     input: Json;
     output?: Json;
     steps: WireStep[];
+    no_values?: string;
     events: { kind: string; what: string; unix_micros: UnixMicros }[];
   };
 }
@@ -124,6 +140,7 @@ export function summaryOf(answer: unknown): RunSummary {
     ended: dateOf(run.ended_unix_micros),
     labels: run.labels,
     rollbacks: run.rollbacks,
+    ...(run.stuck_steps && { stuckSteps: run.stuck_steps }),
   };
 }
 
@@ -137,6 +154,7 @@ function stepOf(step: WireStep): StepRecord {
     childId: step.child?.id,
     sent: dateOf(step.sent_unix_micros),
     returned: dateOf(step.returned_unix_micros),
+    ...Object.fromEntries(OPTIONAL.filter((name) => name in step).map((name) => [name, step[name]])),
   };
 }
 
@@ -149,5 +167,6 @@ export function historyOf(answer: unknown): History {
     output: history?.output,
     steps: history?.steps.map(stepOf) ?? [],
     events: history?.events.map(({ kind, what, unix_micros }) => ({ kind, what, time: dateOf(unix_micros) })) ?? [],
+    ...(history?.no_values !== undefined && { noValues: history.no_values }),
   };
 }

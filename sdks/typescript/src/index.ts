@@ -22,6 +22,7 @@ export { withLocalCluster } from "./local.js";
 export { currentCall, type FunctionOptions, type PlainStep, type PlainStepOptions } from "./plain.js";
 export type { Task } from "./task.js";
 export type { Asked, Question } from "./questions.js";
+export type { ForkOptions, Repair, Repaired, Settlement, StuckStep } from "./repairs.js";
 export { retiring, type Schema } from "./schema.js";
 export type { Schedule, ScheduleSettings } from "./schedules.js";
 export { elsewhere, question, service, signal, stream, view } from "./service.js";

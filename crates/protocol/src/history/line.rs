@@ -1,4 +1,4 @@
-//! The stored form of a history. It has no values but the run's input and output, which its ending has anyway.
+//! The stored form of a history. Only a [`Line::Journal`] has values.
 
 use std::borrow::Cow;
 
@@ -10,7 +10,8 @@ use super::{Labels, STUCK_AFTER, StepOutcome};
 use tidewater_sdk::labels::short;
 
 use crate::{
-    Awaitable, HandlerId, Occurrence, Point, Purpose, Search, Standing, WallTime, codec, state_machine::Write,
+    Awaitable, HandlerId, Occurrence, Point, Purpose, Search, Standing, WallTime, codec,
+    state_machine::{ForkOrigin, Repair, Write},
 };
 
 /// Logs and rows store it, so variants may only be appended.
@@ -55,6 +56,23 @@ pub enum Line<'a> {
     Killed,
     Continued,
     RolledBack(Rollback),
+    /// An operator has given the step at this position a result or a failure.
+    Settled {
+        position: u32,
+        is_result: bool,
+    },
+    Forked(ForkOrigin),
+    /// The fork had a result for the chain at this position, and did not send it.
+    Reused {
+        position: u32,
+    },
+    /// The run's encoded journal, and the [`Repair`] that asked for it to be kept.
+    Journal {
+        #[serde(with = "serde_bytes")]
+        journal: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        last: &'a [u8],
+    },
 }
 
 /// How an outside call has gone, if that is not simply one attempt with a quick answer.
@@ -65,6 +83,16 @@ pub struct CallAttempts {
     /// A `resolve` counts too.
     pub attempts: u32,
     pub last_error: Option<String>,
+}
+
+impl CallAttempts {
+    /// Stands for the last error of a step whose outcome is an operator's. The real one may follow.
+    pub(super) const SETTLED: &str = "\0settled\0";
+
+    pub(crate) fn of_settled(position: u32, so_far: Option<CallAttempts>) -> CallAttempts {
+        let (attempts, error) = so_far.map(|it| (it.attempts, it.last_error)).unwrap_or_default();
+        CallAttempts { position, attempts, last_error: Some([Self::SETTLED, &error.unwrap_or_default()].concat()) }
+    }
 }
 
 /// One time that a run's work was discarded.
@@ -108,6 +136,11 @@ pub fn append_lines_of<B: AsRef<[u8]>>(write: &Write<B>, lines: &mut Vec<u8>) {
             _ => return,
         },
         Write::Inherit(_) => Line::Continued,
+        Write::Repair(repair) => match &**repair {
+            Repair::Settled(it) => Line::Settled { position: it.position, is_result: it.outcome.is_ok() },
+            Repair::Forked(fork) => Line::Forked(fork.origin.clone()),
+            Repair::Kept(_) => return,
+        },
         _ => return,
     };
     line.append_to(lines);

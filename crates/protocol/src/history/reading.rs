@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CallAttempts, Line};
-use crate::{Failure, HandlerId, Point, Purpose, WallTime, codec};
+use crate::{Failure, HandlerId, Point, Purpose, WallTime, codec, state_machine::ForkOrigin};
 
 /// All that is kept of what one run did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,10 @@ pub struct StepRecord {
     pub chain: u32,
     pub sent: Option<WallTime>,
     pub returned: Option<WallTime>,
+    /// Its outcome is an operator's.
+    pub is_settled: bool,
+    /// The run is a fork, and has taken the outcome over or been given it.
+    pub is_reused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +68,8 @@ pub enum RunEvent {
     Killed,
     Continued,
     RolledBack { lost: Option<Point> },
+    Settled { position: u32, is_result: bool },
+    Forked(ForkOrigin),
 }
 
 /// In the order in which they were journaled.
@@ -73,7 +79,19 @@ impl StepRecord {
     fn new(handler: HandlerId, chain: u32, sent: Option<WallTime>) -> StepRecord {
         let (outcome, (attempts, error, last_call_error, child, returned)) =
             (StepOutcome::UnderWay, Default::default());
-        StepRecord { handler, outcome, attempts, error, last_call_error, child, chain, sent, returned }
+        StepRecord {
+            handler,
+            outcome,
+            attempts,
+            error,
+            last_call_error,
+            child,
+            chain,
+            sent,
+            returned,
+            is_settled: false,
+            is_reused: false,
+        }
     }
 
     fn end(&mut self, outcome: StepOutcome, error: Option<&str>, time: Option<WallTime>) {
@@ -95,7 +113,10 @@ impl RunHistory {
         for line in codec::decode_all(&self.lines) {
             match line? {
                 Line::Started(now) | Line::Time(now) => time = Some(now),
-                Line::Label(..) => {}
+                Line::Label(..) | Line::Journal { .. } => {}
+                Line::Reused { position } => chain_at(&mut steps, position).for_each(|step| step.is_reused = true),
+                Line::Settled { position, is_result } => events.push((time, RunEvent::Settled { position, is_result })),
+                Line::Forked(origin) => events.push((time, RunEvent::Forked(origin))),
                 Line::Child { position, id, purpose, awaited_at } => {
                     children.insert(position, (id, purpose, awaited_at));
                 }
@@ -137,7 +158,10 @@ impl RunHistory {
 /// A call is made only once the steps before it in its chain have succeeded and are durable.
 fn note_attempts(steps: &mut [StepRecord], CallAttempts { position, attempts, last_error }: CallAttempts) {
     let Some(step) = steps.get_mut(position as usize) else { return };
-    (step.attempts, step.last_call_error) = (attempts, last_error);
+    let before_settlement = last_error.as_ref().and_then(|it| it.strip_prefix(CallAttempts::SETTLED)).map(String::from);
+    step.is_settled = before_settlement.is_some();
+    step.attempts = attempts;
+    step.last_call_error = before_settlement.map_or(last_error, |error| Some(error).filter(|it| !it.is_empty()));
     let earlier = step.chain as usize..position as usize;
     let open = steps[earlier].iter_mut().filter(|step| step.outcome == StepOutcome::UnderWay);
     open.for_each(|step| step.end(StepOutcome::Succeeded, None, None));

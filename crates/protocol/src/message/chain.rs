@@ -165,6 +165,10 @@ pub struct Kin {
     pub doubt: Doubt,
     /// The calls that are listed for the run, with marks on those that it has met.
     pub terms: Terms,
+    /// The outcomes that an operator has given steps of the chain, by position.
+    pub settlements: Vec<(u32, crate::Outcome)>,
+    /// An operator wants the chain's call tried now.
+    pub is_retried: bool,
 }
 
 impl Kin {
@@ -196,6 +200,8 @@ impl Kin {
             calls,
             doubt,
             terms,
+            settlements: vec![],
+            is_retried: false,
         })
     }
 }

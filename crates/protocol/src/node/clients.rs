@@ -133,7 +133,9 @@ impl Pending {
             {
                 None
             }
-            (paused @ Response::Answer(Err(_)), request) if request.run_order() == Some(&RunOrder::Resume) => {
+            (paused @ Response::Answer(Err(_)), request)
+                if matches!(request.run_order(), Some(RunOrder::Resume | RunOrder::Retry)) =>
+            {
                 Some(paused)
             }
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),

@@ -37,3 +37,4 @@ pub use self::{
     split::SplitMessage, workflows::Subscription,
 };
 pub use workflows::LargeEndings;
+pub use workflows::{AskedChain, Build, Reread, digest_of};

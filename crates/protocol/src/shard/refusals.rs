@@ -1,5 +1,5 @@
-//! Telling a home about steps that a shard's build cannot carry out, as happens in the middle of an upgrade, if `resolve` panics, or if a handler
-//! uses another key's row.
+//! Telling a home about steps that a shard's build cannot carry out, as happens in the middle of an upgrade, if the step has a defect, or if a
+//! handler uses another key's row.
 //!
 //! Such a step has no outcome: another build may have begun it, and the next may finish it. So nothing is logged, and
 //! its workflow shows as paused and goes on sending it.
@@ -19,6 +19,8 @@ pub struct Unsupported {
     pub(super) run: RunId,
     /// Of the chain's first step.
     pub(super) position: u32,
+    /// Of the step that is refused.
+    pub(super) step: u32,
     pub(super) handler: HandlerId,
     pub by: ShardId,
     pub(super) cause: Cause,
@@ -33,6 +35,17 @@ pub(super) enum Cause {
     Refused(String),
     /// Its call is slow or failing. That is no obstacle, and pauses nothing.
     Calling(CallAttempts),
+}
+
+const HAS_A_DEFECT: &str = "has a defect: ";
+
+/// The reason for which a step with a defect is refused.
+pub fn because_of_defect(defect: impl std::fmt::Display) -> String {
+    format!("{HAS_A_DEFECT}{defect}")
+}
+
+pub fn is_because_of_defect(why: &str) -> bool {
+    why.starts_with(HAS_A_DEFECT)
 }
 
 /// An orphan may find another handler's record at its position, so this must wait at the barrier.
@@ -63,7 +76,7 @@ fn tell_home(by: ShardId, chain: &Handoff, cause: Cause, context: &mut Context) 
 
 fn message(by: ShardId, chain: &Handoff, cause: Cause) -> LeaderMessage {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
-    LeaderMessage::Unsupported(Unsupported { run, position, handler, by, cause })
+    LeaderMessage::Unsupported(Unsupported { run, position, step: chain.step().position, handler, by, cause })
 }
 
 /// For a chain whose next step has a settled success. If the step has a limit, its home can give the permit back.

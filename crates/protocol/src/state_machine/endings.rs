@@ -2,11 +2,14 @@
 //!
 //! The row is put together from bytes that the log has already, so that no input is logged twice and nothing is decoded.
 
-use super::{Aging, ApplyContext, Ending, Nonsense, StateMachine, Write, record::variant, run_index::IndexFacts};
+use super::{
+    Aging, ApplyContext, Ending, KEPT_JOURNAL_BYTES, Nonsense, Repair, StateMachine, Write, record::variant,
+    run_index::IndexFacts,
+};
 use crate::{
     Failure, HandlerId, RunId,
     codec::{self, DecodeError},
-    history::{Standing, Summary, append_lines_of},
+    history::{Line, Standing, Summary, append_lines_of},
     prefetch,
 };
 
@@ -35,8 +38,8 @@ impl StateMachine {
         run.append_kept_part(&mut row)?;
         codec::append_bytes(leftovers, &mut row);
         let history_at = row.len();
-        append_history(run.journal(), &mut row)?;
-        append_history(last_line, &mut row)?;
+        append_history(run.journal(), run.journal(), &mut row)?;
+        append_history(last_line, run.journal(), &mut row)?;
 
         let of_history = || IndexFacts::encode(&Summary::of(&row[history_at..]));
         debug_assert!(index_facts.is_empty() || *index_facts == *of_history(), "the leader's summary was wrong");
@@ -56,7 +59,9 @@ impl StateMachine {
 }
 
 /// Appends what [`append_lines_of`] gives for each write of the journal. The two that every run has are copied, and not decoded.
-fn append_history(mut journal: &[u8], lines: &mut Vec<u8>) -> Result<(), DecodeError> {
+///
+/// If a write asks for it, the `whole` journal is appended too.
+fn append_history(mut journal: &[u8], whole: &[u8], lines: &mut Vec<u8>) -> Result<(), DecodeError> {
     let bytes = |journal: &mut _| codec::take_bytes(journal).ok_or(DecodeError::DeserializeUnexpectedEnd);
     loop {
         match *journal {
@@ -73,7 +78,12 @@ fn append_history(mut journal: &[u8], lines: &mut Vec<u8>) -> Result<(), DecodeE
                 journal = input;
                 codec::take::<super::GivenInput<&[u8]>>(&mut journal)?;
             }
-            _ => append_lines_of(&codec::take::<Write<&[u8]>>(&mut journal)?, lines),
+            _ => match codec::take::<Write<&[u8]>>(&mut journal)? {
+                Write::Repair(last) if matches!(*last, Repair::Kept(_)) && whole.len() <= KEPT_JOURNAL_BYTES => {
+                    Line::Journal { journal: whole, last: &codec::encode(&last) }.append_to(lines)
+                }
+                write => append_lines_of(&write, lines),
+            },
         }
     }
 }
@@ -83,7 +93,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::{Occurrence, history::Line, state_machine::GivenInput};
+    use crate::{Occurrence, state_machine::GivenInput};
 
     #[test]
     fn a_history_that_is_copied_from_a_journal_equals_the_one_that_is_decoded_from_it() {
@@ -101,7 +111,7 @@ mod tests {
             codec::append(write, &mut journal);
             append_lines_of(write, &mut decoded);
         }
-        append_history(&journal, &mut copied).unwrap();
+        append_history(&journal, &journal, &mut copied).unwrap();
         assert_eq!(copied, decoded);
     }
 }

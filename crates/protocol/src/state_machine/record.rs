@@ -207,6 +207,7 @@ pub enum Write<B = Bytes> {
     JoinsHeld,
     /// Encoded lines of the run's [history](crate::history). Each of a run's actions has this first, or just after its start.
     History(B),
+    Repair(Box<super::Repair>),
 }
 
 /// What the encodings of some [`Write`]s begin with. Settling takes these apart without decoding them.

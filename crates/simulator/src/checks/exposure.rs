@@ -58,7 +58,9 @@ pub(super) fn find_exposures(
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| ends_with(act, outcome));
             }
-            (ShardRequest::Order { id, order, .. }, Response::Done) if **order != RunOrder::Resume => {
+            (ShardRequest::Order { id, order, .. }, Response::Done)
+                if !matches!(**order, RunOrder::Resume | RunOrder::Retry) =>
+            {
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| carries_out(act, order));
             }
@@ -129,6 +131,7 @@ fn carries_out(act: &Act, order: &RunOrder) -> bool {
             RunOrder::Signal { name, id, .. } | RunOrder::SignalWithStart { name, id, .. },
             Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. }),
         ) => (name, id) == (kind, taken),
+        (RunOrder::Settle { .. }, Cause::Replay) | (RunOrder::Fork { .. }, Cause::Start { .. }) => true,
         (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) | (RunOrder::Kill, Cause::Kill) => true,
         _ => false,
     }

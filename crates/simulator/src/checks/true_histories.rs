@@ -120,6 +120,8 @@ fn compare(report: &RunReport, history: &RunHistory, actions: &[&Action]) -> Res
 /// `outcome` is that of the step's own action or, for a child, the one that its parent was given.
 fn is_true(step: &StepRecord, outcome: Option<&Outcome>, has_ended: bool) -> bool {
     match (step.outcome, outcome) {
+        // A fork must not have sent a step whose outcome it took over.
+        (_, outcome) if step.is_reused => outcome.is_none(),
         (StepOutcome::UnderWay, _) => !has_ended,
         (StepOutcome::InDoubt, _) | (StepOutcome::Succeeded, Some(Ok(_))) | (StepOutcome::NotRun, None) => true,
         (StepOutcome::Failed, Some(Err(failure))) => {

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Event, HandlerId, StepId, Trace, Transcript, Use, row_key::Prefix};
+use tidewater_protocol::{
+    Action, Event, HandlerId, Request, RunOrder, StepId, Trace, Transcript, Use, row_key::Prefix,
+};
 
 use super::{demand, evidence::Evidence};
 use crate::Observation;
@@ -37,7 +39,11 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
         };
         if let Some(runs) = runs.get(&subject(*handler, step, logged)).filter(|_| !may_be_the_leaders_own(logged)) {
             let is_logged = |run: &&Transcript| gist(run) == gist(logged);
-            demand!(runs.iter().any(is_logged), "at {}, no worker had seen {logged:?}", evidence.when(moment));
+            demand!(
+                runs.iter().any(is_logged) || is_settlement(step, logged, evidence),
+                "at {}, no worker had seen {logged:?}",
+                evidence.when(moment)
+            );
         }
     }
     Ok(())
@@ -46,6 +52,13 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
 /// A query is known only by its input.
 fn subject(handler: HandlerId, step: Option<StepId>, transcript: &Transcript) -> (HandlerId, Result<StepId, &Bytes>) {
     (handler, step.ok_or(&transcript.input))
+}
+
+/// Whether an operator has given this outcome to a step at this position.
+fn is_settlement(step: Option<StepId>, logged: &Transcript, evidence: &Evidence) -> bool {
+    let order = step.map(|step| RunOrder::Settle { position: step.position, outcome: logged.outcome.clone() });
+    let gives_it = |request: &Request| matches!(request, Request::Shard(_, it) if it.run_order() == order.as_ref());
+    order.is_some() && logged.uses.is_empty() && evidence.exchanges.iter().any(|it| gives_it(it.request))
 }
 
 /// A leader fails some steps without a worker, and rewords some failures.

@@ -7,6 +7,7 @@ mod author;
 mod flows;
 mod interpreter;
 mod outside;
+mod repairs;
 mod sagas;
 mod script;
 mod stories;
@@ -23,6 +24,7 @@ pub use self::{
     flows::GeneratedFlows,
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
     outside::Witness,
+    repairs::GeneratedRepairs,
     sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
     stories::GeneratedStories,
@@ -42,6 +44,7 @@ pub struct Generated {
 }
 
 impl Workload for Generated {
+    const FAILS_ON_DEFECTS: bool = true;
     const RUNS_IN_WORKERS: bool = true;
 
     fn new(dice: &mut Dice) -> Generated {

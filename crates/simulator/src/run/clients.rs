@@ -33,7 +33,11 @@ impl<W: Workload> Run<W> {
         let Some(request) = self.unanswered.remove(&ticket) else { return };
         if matches!(response, Response::Unavailable(_)) && self.dice.chance(0.9) {
             let delay = self.dice.magnitude(MILLISECOND..=SECOND);
-            self.plan(delay, Plan::Send(request));
+            return self.plan(delay, Plan::Send(request));
+        }
+        for next in self.workload.follow_up((&request, response), &mut self.cluster, &mut self.dice) {
+            let delay = self.dice.magnitude(10 * MILLISECOND..=SECOND);
+            self.plan(delay, Plan::Send(next));
         }
     }
 }

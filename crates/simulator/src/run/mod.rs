@@ -145,6 +145,7 @@ impl<W: Workload> Run<W> {
         blueprint.conditions.has_cold_rows = blueprint.seed.is_multiple_of(5);
         blueprint.settings.evict_after = shape::evict_after(seed);
         blueprint.settings.log_once = logs_once || W::LOGS_ONCE;
+        blueprint.settings.fails_on_defects = W::FAILS_ON_DEFECTS;
         if W::HAS_SHORT_TURNS {
             blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Application, Layout, Request};
+use tidewater_protocol::{Application, Layout, Request, Response};
 
 use crate::{Cluster, Dice, Endings, Violation, Workload};
 
@@ -58,6 +58,7 @@ impl<
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
     const RUNS_IN_WORKERS: bool = W::RUNS_IN_WORKERS;
+    const FAILS_ON_DEFECTS: bool = W::FAILS_ON_DEFECTS;
     const HAS_ZONES: bool = ZONES || W::HAS_ZONES;
     const HAS_FIVE_REPLICAS: bool = FIVE || W::HAS_FIVE_REPLICAS;
     const LOGS_ONCE: bool = ONCE || W::LOGS_ONCE;
@@ -83,6 +84,10 @@ impl<
 
     fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request {
         self.0.next_request(dice, layout)
+    }
+
+    fn follow_up(&mut self, exchange: (&Request, &Response), cluster: &mut Cluster, dice: &mut Dice) -> Vec<Request> {
+        self.0.follow_up(exchange, cluster, dice)
     }
 
     fn longest_sleep(&self) -> Duration {

@@ -8,7 +8,9 @@ mod new_fields;
 mod releases;
 
 use tidewater_simulator::{
-    Moving, Narration, NeverMended, Overridden, Reshaped, ShortTurns, generated::Generated, simulate, sweep,
+    Moving, Narration, NeverMended, Overridden, Reshaped, ShortTurns,
+    generated::{Generated, GeneratedRepairs},
+    simulate, sweep,
 };
 
 #[test]
@@ -134,4 +136,20 @@ fn a_seed_gives_the_same_run_every_time() {
         assert_eq!(run(seed), on_another_thread, "seed {seed}");
         assert_ne!(run(seed + 10).fingerprint, on_another_thread.fingerprint);
     }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn runs_that_are_retried_settled_and_forked_keep_every_promise() {
+    let Some(coverage) = sweep::<GeneratedRepairs>(0..60) else { return };
+    let repairs = ["step settled", "step reused", "run forked", "fork forked", "fork refused", "fork succeeded"];
+    for rare in repairs.into_iter().chain(["has a defect", "no result of it stands", "another key or input"]) {
+        assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn repairs_keep_every_promise_while_shards_split() {
+    sweep::<Reshaped<GeneratedRepairs>>(0..20);
 }

@@ -78,6 +78,10 @@ pub struct Tuning {
     pub log_once: bool,
     #[serde(default)]
     pub no_timelines: bool,
+    #[serde(default)]
+    pub fail_on_defect: bool,
+    #[serde(default)]
+    pub keep_values: bool,
 }
 
 impl Plan {
@@ -241,6 +245,8 @@ impl Tuning {
             no_speculation: self.no_speculation || fallback.no_speculation,
             log_once: self.log_once || fallback.log_once,
             no_timelines: self.no_timelines || fallback.no_timelines,
+            fail_on_defect: self.fail_on_defect || fallback.fail_on_defect,
+            keep_values: self.keep_values || fallback.keep_values,
         }
     }
 
@@ -261,6 +267,8 @@ impl Tuning {
             speculate: !self.no_speculation,
             log_once: self.log_once,
             timelines: !self.no_timelines,
+            fails_on_defects: self.fail_on_defect,
+            keeps_values: self.keep_values,
             ..default
         }
     }

@@ -37,7 +37,7 @@ pub fn sent_with(request: &Request) -> Option<String> {
 fn gives_one_order(path: &str) -> bool {
     let word = |prefix, place| path.strip_prefix(prefix)?.split('/').nth(place);
     matches!(word("/v1/workflows/", 3), Some("signals" | "questions" | "cancel"))
-        || matches!(word("/v1/runs/", 3), Some("signals" | "cancel" | "kill" | "resume"))
+        || matches!(word("/v1/runs/", 3), Some("signals" | "cancel" | "kill" | "resume" | "retry" | "settle"))
         || matches!(word("/v1/machines/", 1), Some("drain" | "undrain"))
         || word("/v1/schedules/", 2).is_some()
         || matches!(path, TOKENS | REVOKE)

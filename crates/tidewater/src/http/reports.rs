@@ -14,7 +14,10 @@ pub use super::api::{
 };
 pub use super::operator::{
     limits::{KeyReport, LimitReport, LimitsReport},
-    run_reports::{ChildReport, EventReport, HistoryReport, JsonText, StepReport, WorkflowReport, WorkflowsReport},
+    repairs::{RepairOutcome, RepairReport, RepairsReport},
+    run_reports::{
+        ChildReport, EventReport, HistoryReport, JsonText, StepReport, StuckStep, WorkflowReport, WorkflowsReport,
+    },
     runs::OrderReport,
     services::{ServiceReport, ServicesReport},
     trouble::{CallCounts, FailingEffect, TroubleReport, TroubledRunReport},

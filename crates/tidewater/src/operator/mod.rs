@@ -7,6 +7,7 @@ mod init;
 mod init_cluster;
 mod limits;
 mod overriding;
+mod repairs;
 mod reshape;
 mod run_tables;
 mod schedules;
@@ -28,6 +29,7 @@ use tokens::TokenCommand;
 use watching::WatchCommand;
 use workers::TokenArgs;
 use workflows::WorkflowCommand;
+pub(crate) use {tables::table, workflows::encode};
 
 use crate::{
     Error, ServicePlan,
@@ -58,7 +60,7 @@ pub enum OperatorCommand {
     /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
-    /// Find, show, signal, cancel, resume or kill workflows
+    /// Find, show, signal, cancel, retry, settle, fork or kill workflows
     #[command(subcommand)]
     Workflows(WorkflowCommand),
     /// Make, list, show, pause, resume, trigger or delete schedules, which start workflows at set times
@@ -125,7 +127,7 @@ impl OperatorCommand {
 }
 
 impl Target {
-    fn remote(&self) -> Result<Remote, Error> {
+    pub(crate) fn remote(&self) -> Result<Remote, Error> {
         let folder = Folder::at(&self.dir)?;
         Remote::new(&folder.plan()?, &folder)
     }
@@ -171,7 +173,7 @@ impl Target {
         }
     }
 
-    fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T) -> String) {
+    pub(crate) fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T) -> String) {
         let as_json = || serde_json::to_string_pretty(report).expect("reports have only strings as keys");
         print(&if self.json { as_json() } else { as_text(report) });
     }

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 
 use super::tables::table;
-use crate::http::reports::{HistoryReport, StepOutcome, StepReport, TroubleReport, WorkflowReport};
+use crate::http::reports::{HistoryReport, JsonText, StepOutcome, StepReport, TroubleReport, WorkflowReport};
 
 /// Of the troubled runs, `status` names so many.
 const RUNS_NAMED: usize = 5;
@@ -46,6 +46,16 @@ pub fn workflow(run: &WorkflowReport) -> String {
     let facts = [
         ("state", Some(one_line(&run.status))),
         (if run.reason.is_none() && !run.waiting_for.is_empty() { "waiting for" } else { "reason" }, Some(detail(run))),
+        (
+            "stuck at",
+            Some(
+                run.stuck_steps
+                    .iter()
+                    .map(|it| format!("step {} `{}`", it.position, it.name))
+                    .collect::<Vec<_>>()
+                    .join("\n"),
+            ),
+        ),
         ("labels", Some(labels(run))),
         ("started", run.started_unix_micros.map(|time| date(Some(time)))),
         ("ended", run.ended_unix_micros.map(|time| date(Some(time)))),
@@ -69,11 +79,22 @@ pub fn workflow(run: &WorkflowReport) -> String {
         .join("\n\n")
 }
 
-fn steps_and_events(HistoryReport { steps, events, .. }: &HistoryReport) -> impl Iterator<Item = String> {
+fn steps_and_events(HistoryReport { steps, events, no_values, .. }: &HistoryReport) -> impl Iterator<Item = String> {
     let header = ["step", "name", "outcome", "attempts", "chain sent", "back after", "error"];
-    let steps = (!steps.is_empty()).then(|| table(header, steps.iter().map(step)));
+    let json = |value: &Option<JsonText>| value.as_ref().map_or("-".into(), |value| one_line(value.0.get()));
+    let values = steps.iter().filter(|it| it.key.is_some() || it.result.is_some()).map(|it| {
+        [
+            it.position.to_string(),
+            it.key.as_deref().unwrap_or("-").escape_debug().to_string(),
+            json(&it.input),
+            json(&it.result),
+        ]
+    });
+    let values = (values.clone().count() > 0).then(|| table(["step", "key", "input", "result"], values));
+    let values = values.or_else(|| no_values.as_ref().map(|why| format!("No values are shown: {why}.")));
+    let steps = (!steps.is_empty()).then(|| table(header, steps.iter().map(step))).into_iter().chain(values);
     let rows = events.iter().map(|event| [date(event.unix_micros), one_line(&event.what)]);
-    steps.into_iter().chain((!events.is_empty()).then(|| table(["time", "event"], rows)))
+    steps.chain((!events.is_empty()).then(|| table(["time", "event"], rows)))
 }
 
 fn step(step: &StepReport) -> [String; 7] {
@@ -91,7 +112,7 @@ fn step(step: &StepReport) -> [String; 7] {
     [
         step.position.to_string(),
         [step.name.clone()].into_iter().chain(child).collect(),
-        outcome.into(),
+        [outcome, if step.settled { " (settled)" } else { "" }, if step.reused { " (reused)" } else { "" }].concat(),
         step.attempts.to_string(),
         date(step.sent_unix_micros),
         took.map_or("-".into(), |micros| format!("{:.1?}", std::time::Duration::from_micros(micros))),

@@ -6,9 +6,13 @@ use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde_json::value::RawValue;
 use tidewater_protocol::history::Search;
 
-use super::{Target, run_tables, tables};
+use super::{
+    Target,
+    repairs::{ForkArgs, Runs, SettleArgs},
+    run_tables, tables,
+};
 use crate::{
-    Delivery, Error,
+    Delivery, Error, Repair,
     http::{
         WithStart,
         reports::{OrderReport, ViewReport, WorkflowReport, WorkflowsReport},
@@ -26,7 +30,13 @@ pub enum WorkflowCommand {
     /// Find runs, newest first. With no filter, lists those that have not ended
     List(ListArgs),
     /// Show a workflow's state, what it waits for, and its history
-    Show(One),
+    Show {
+        #[command(flatten)]
+        one: One,
+        /// Show each step's key, input and result too
+        #[arg(long)]
+        values: bool,
+    },
     /// Show when each step of a recent workflow ran, turned durable and passed the barrier
     Timeline(One),
     /// Send a workflow a signal that it is waiting for
@@ -39,15 +49,21 @@ pub enum WorkflowCommand {
         view: String,
     },
     /// Make a workflow stop waiting, undo its steps and end. Steps that are under way finish first
-    Cancel(One),
+    Cancel(Runs),
     /// Replay a paused workflow. Starting a mended build does this by itself
     Resume(One),
+    /// Try a paused workflow, or its stuck steps, again now. A deploy does this by itself
+    Retry(Runs),
+    /// Give a stuck step a result or a failure, so that its workflow goes on. The step's code does not run
+    Settle(SettleArgs),
+    /// Run an ended workflow again under a new id, with the results of the steps that still stand
+    Fork(ForkArgs),
     /// Stop a workflow in any state, undoing nothing, and say of each step whether it happened. Try `cancel` first
     Kill(KillArgs),
 }
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct ListArgs {
+pub struct Filters {
     /// Only those with this id, in any workflow
     #[arg(long)]
     id: Option<String>,
@@ -57,12 +73,9 @@ pub struct ListArgs {
     /// Only those that have ended
     #[arg(long)]
     ended: bool,
-    /// Only those in this state. `paused` also replays every sleeping run, to see if it still fits the code
+    /// Only those in this state
     #[arg(long, value_parser = STATES)]
     state: Option<String>,
-    /// With `--state paused`, leave the sleeping runs out, which is quick however many there are
-    #[arg(long, requires = "state")]
-    skip_sleepers: bool,
     /// Only those with this label. It may be given several times, and is then quickest with the rarest first
     #[arg(long, value_name = "NAME:VALUE")]
     label: Vec<String>,
@@ -72,6 +85,15 @@ pub struct ListArgs {
     /// Only those from before this time
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ListArgs {
+    #[command(flatten)]
+    filters: Filters,
+    /// With `--state paused`, do not replay every sleeping run to see if it still fits the code. That is quick however many there are
+    #[arg(long, requires = "state")]
+    skip_sleepers: bool,
     /// The most to list
     #[arg(long, default_value_t = 100)]
     limit: usize,
@@ -93,9 +115,9 @@ pub struct One {
 #[derive(Clone, Debug, clap::Args)]
 pub struct KillArgs {
     #[command(flatten)]
-    one: One,
+    runs: Runs,
     /// End it now, without waiting for an outside or a shard that is gone. A step under way may then still happen
-    #[arg(long)]
+    #[arg(long, requires = "run_of")]
     abandon: bool,
 }
 
@@ -120,7 +142,7 @@ pub(super) fn parse_json(text: &str) -> Result<Box<RawValue>, String> {
     serde_json::from_str(text).map_err(|why| format!("it is not JSON, in which a text needs quotes: {why}"))
 }
 
-pub(super) fn encode(text: &str) -> PercentEncode<'_> {
+pub(crate) fn encode(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 
@@ -132,13 +154,24 @@ impl WorkflowCommand {
     pub(super) fn run(self) -> Result<(), Error> {
         match self {
             Self::List(args) => args.list(),
-            Self::Show(one) => one.target.show::<WorkflowReport>(&one.path(), run_tables::workflow).map(drop),
+            Self::Show { one, values } => {
+                let path = one.path() + if values { "?values=true" } else { "" };
+                one.target.show::<WorkflowReport>(&path, run_tables::workflow).map(drop)
+            }
             Self::Timeline(one) => one.target.show(&format!("{}/timeline", one.path()), tables::timeline).map(drop),
             Self::Signal(args) => args.send(),
             Self::View { one, view } => one.view(&view),
-            Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
+            Self::Cancel(runs) => match One::of(&runs) {
+                Some(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
+                None => runs.repair(&Repair::Cancel),
+            },
+            Self::Retry(runs) => runs.repair(&Repair::Retry),
+            Self::Settle(args) => args.run(),
+            Self::Fork(args) => args.run(),
             Self::Resume(one) => one.order("resume", "It is resumed, and pauses again if the cause remains."),
-            Self::Kill(KillArgs { one, abandon }) => one.kill(abandon),
+            Self::Kill(KillArgs { runs, abandon }) => {
+                One::of(&runs).map_or_else(|| runs.repair(&Repair::Kill), |one| one.kill(abandon))
+            }
         }
     }
 }
@@ -158,8 +191,9 @@ impl SignalArgs {
     }
 }
 
-impl ListArgs {
-    fn path(&self) -> String {
+impl Filters {
+    /// Each parameter has its `&` in front.
+    pub(super) fn query(&self) -> String {
         let texts = [
             ("id", &self.id),
             ("workflow", &self.workflow),
@@ -168,13 +202,21 @@ impl ListArgs {
             ("until", &self.until),
         ];
         let texts = texts.into_iter().filter_map(|(name, value)| Some((name, value.as_deref()?)));
-        let checks_sleepers = self.state.as_deref() == Some("paused") && !self.skip_sleepers;
-        let flags = [("ended", self.ended), ("check_sleepers", checks_sleepers)];
-        let flags = flags.into_iter().filter_map(|(name, is_set)| is_set.then_some((name, "true")));
-        let filters = texts.chain(flags).chain(self.label.iter().map(|label| ("label", label.as_str())));
+        let labels = self.label.iter().map(|label| ("label", label.as_str()));
+        let filters = texts.chain(self.ended.then_some(("ended", "true"))).chain(labels);
+        filters.map(|(name, value)| format!("&{name}={}", encode(value))).collect()
+    }
+}
+
+impl ListArgs {
+    fn path(&self) -> String {
+        let checks_sleepers = self.filters.state.as_deref() == Some("paused") && !self.skip_sleepers;
         let limit = self.limit.saturating_add(1).min(Search::MOST.into());
-        filters
-            .fold(format!("/v1/runs?limit={limit}"), |path, (name, value)| format!("{path}&{name}={}", encode(value)))
+        format!(
+            "/v1/runs?limit={limit}{}{}",
+            self.filters.query(),
+            if checks_sleepers { "&check_sleepers=true" } else { "" }
+        )
     }
 
     fn list(&self) -> Result<(), Error> {
@@ -203,6 +245,10 @@ impl ListArgs {
 }
 
 impl One {
+    fn of(runs: &Runs) -> Option<One> {
+        runs.one().map(|(workflow, id, target)| One { workflow, id, target })
+    }
+
     fn segments(&self) -> String {
         let [service, name, id] = [&self.workflow.0, &self.workflow.1, &self.id].map(|segment| encode(segment));
         format!("{service}/{name}/{id}")

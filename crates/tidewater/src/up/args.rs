@@ -71,6 +71,12 @@ pub struct UpArgs {
     /// Time no workflow. There are then no timelines, stages or traces
     #[arg(long)]
     pub no_timelines: bool,
+    /// Fail a step that panics or raises an exception, in place of pausing its run until the code is mended
+    #[arg(long)]
+    pub fail_on_defect: bool,
+    /// Keep the steps' inputs and results of runs that succeed too, so that they can be read and forked
+    #[arg(long)]
+    pub keep_values: bool,
     /// Leave a dead node dead, until someone runs its `command` from cluster.json
     #[arg(long)]
     pub no_restart: bool,
@@ -110,6 +116,8 @@ impl UpArgs {
             no_speculation: self.no_speculation,
             log_once: self.log_once,
             no_timelines: self.no_timelines,
+            fail_on_defect: self.fail_on_defect,
+            keep_values: self.keep_values,
         }
     }
 }

@@ -71,7 +71,7 @@ pub(crate) fn run_described(
     describe: impl FnOnce(&mut Manifest),
 ) -> Result<(), Error> {
     let services = chosen_services(args, application)?;
-    let access = Access::read(&args.cluster)?;
+    let access = Access::read(&env::var_os(crate::check::CHECK_VARIABLE).map_or(args.cluster.clone(), PathBuf::from))?;
     let mut manifest = application.manifest(&args.build.clone().map_or_else(digest_of_program, Ok)?, &services);
     describe(&mut manifest);
     let hello = Hello {

@@ -22,6 +22,7 @@ from ._json import BadValue
 from ._local import local_cluster
 from ._plain import PlainStep, current_call
 from ._questions import Asked, Question
+from ._repairs import Fork, Repaired, Settle
 from ._schedules import Schedule, ScheduleSettings
 from ._service import Call, Elsewhere, Limit, Limiter, Service, Signal, Step, View, Workflow
 from ._state import Counter, Pool, Row, State, Table
@@ -44,6 +45,7 @@ __all__ = [
     "Elsewhere",
     "Failure",
     "Flow",
+    "Fork",
     "History",
     "Limit",
     "Limiter",
@@ -55,6 +57,7 @@ __all__ = [
     "Question",
     "Refused",
     "Rejected",
+    "Repaired",
     "Retry",
     "Row",
     "RunEvent",
@@ -65,6 +68,7 @@ __all__ = [
     "Schedule",
     "ScheduleSettings",
     "Service",
+    "Settle",
     "Signal",
     "State",
     "Status",

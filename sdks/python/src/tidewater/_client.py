@@ -23,6 +23,7 @@ from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
 from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
 from ._questions import Question, checked_question
+from ._repairs import Fork, Repair, Repaired, Settle, repaired_of, request_of
 from ._schedules import Schedule, ScheduleSettings, schedule_of
 from ._service import Signal, Span, Step, View, Workflow, milliseconds
 from ._streams import Stream, StreamEvent, checked_stream
@@ -335,9 +336,37 @@ class AsyncClient:
         answer = await self._request("GET", f"/v1/queries/{handler.name}/{_segment(key)}")
         return _read(handler._output_for_clients, answer)  # type: ignore[no-any-return]
 
-    async def history(self, workflow: Workflow[Any, Any], *, id: str) -> History:
-        """What a run has done, whether or not it has ended. It needs the operator's token."""
-        return history_of(await self._request("GET", f"/v1/runs/{workflow.name}/{_segment(id)}"))
+    async def history(self, workflow: Workflow[Any, Any], *, id: str, values: bool = False) -> History:
+        """What a run has done, with its steps' `values` if asked. It needs the operator's token."""
+        query = "?values=true" if values else ""
+        return history_of(await self._request("GET", f"/v1/runs/{workflow.name}/{_segment(id)}{query}"))
+
+    async def retry(self, workflow: Workflow[Any, Any], *, id: str) -> Repaired:
+        """Tries a paused run, or its stuck steps, again now. It needs the operator's token."""
+        return await self._repair(workflow, id, "retry")
+
+    async def settle(self, workflow: Workflow[Any, Any], settlement: Settle, *, id: str) -> Repaired:
+        """Gives a stuck step an outcome, unless the step gets its own first. It needs the operator's token."""
+        return await self._repair(workflow, id, settlement)
+
+    async def fork(self, workflow: Workflow[Any, Any], options: Fork | None = None, *, id: str) -> str:
+        """Runs an ended run again with the results that stand, and gives the new id. It needs the operator's token."""
+        return str((await self._repair(workflow, id, options or Fork())).fork)
+
+    async def repair_all(self, repair: Repair, **filters: Unpack[RunFilter]) -> list[Repaired]:
+        """Repairs every run that passes the filters, and says what came of each. It needs the operator's token."""
+        word, body = request_of(repair)
+        repaired: list[Repaired] = []
+        after = None
+        while True:
+            page = await self._request("POST", f"/v1/runs/{word}?{query_of(filters, _LONGEST_PAGE, after)}", body)
+            repaired += map(repaired_of, page["runs"])
+            if (after := page["next"]) is None:
+                return repaired
+
+    async def _repair(self, workflow: Workflow[Any, Any], id: str, repair: Repair) -> Repaired:
+        word, body = request_of(repair)
+        return repaired_of(await self._request("POST", f"/v1/runs/{workflow.name}/{_segment(id)}/{word}", body))
 
     async def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> Runs:
         """The newest runs that pass the filters, up to the limit. It needs the operator's token.
@@ -693,9 +722,25 @@ class Client:
         """See `AsyncClient.query`."""
         return self._wait(self._inner.query(handler, key=key))
 
-    def history(self, workflow: Workflow[Any, Any], *, id: str) -> History:
+    def history(self, workflow: Workflow[Any, Any], *, id: str, values: bool = False) -> History:
         """See `AsyncClient.history`."""
-        return self._wait(self._inner.history(workflow, id=id))
+        return self._wait(self._inner.history(workflow, id=id, values=values))
+
+    def retry(self, workflow: Workflow[Any, Any], *, id: str) -> Repaired:
+        """See `AsyncClient.retry`."""
+        return self._wait(self._inner.retry(workflow, id=id))
+
+    def settle(self, workflow: Workflow[Any, Any], settlement: Settle, *, id: str) -> Repaired:
+        """See `AsyncClient.settle`."""
+        return self._wait(self._inner.settle(workflow, settlement, id=id))
+
+    def fork(self, workflow: Workflow[Any, Any], options: Fork | None = None, *, id: str) -> str:
+        """See `AsyncClient.fork`."""
+        return self._wait(self._inner.fork(workflow, options, id=id))
+
+    def repair_all(self, repair: Repair, **filters: Unpack[RunFilter]) -> list[Repaired]:
+        """See `AsyncClient.repair_all`."""
+        return self._wait(self._inner.repair_all(repair, **filters))
 
     def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> Runs:
         """See `AsyncClient.runs`."""

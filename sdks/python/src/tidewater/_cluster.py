@@ -65,7 +65,8 @@ Where: TypeAlias = Cluster | str | os.PathLike[str] | None
 
 
 def named(cluster: Where) -> Where:
-    return cluster or os.environ.get("TIDEWATER_CLUSTER")
+    """A program that `tidewater check` has started must not reach the real cluster, even if it names that."""
+    return os.environ.get("TIDEWATER_CHECK") or cluster or os.environ.get("TIDEWATER_CLUSTER")
 
 
 def find(cluster: Where) -> Cluster:

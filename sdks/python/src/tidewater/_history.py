@@ -45,6 +45,8 @@ class RunSummary:
     ended: datetime | None
     labels: Mapping[str, str]
     rollbacks: int
+    stuck_steps: tuple[tuple[int, str], ...] = ()
+    """The number and the name of each step that an operator may settle."""
 
 
 class Runs(list[RunSummary]):
@@ -68,6 +70,14 @@ class StepRecord:
     child_id: str | None
     sent: datetime | None
     returned: datetime | None
+    is_settled: bool = False
+    """Its outcome is one that an operator gave it."""
+    is_reused: bool = False
+    """The run is a fork, and did not send this step."""
+    key: str | None = None
+    """This and the next two come only with `values=True`. A chain has only its first input and its last result."""
+    input: Json = None
+    result: Json = None
 
 
 @dataclass(frozen=True)
@@ -90,6 +100,8 @@ class History:
     output: Json
     steps: tuple[StepRecord, ...]
     events: tuple[RunEvent, ...]
+    no_values: str | None = None
+    """Why its steps have no values, though those were asked for."""
 
 
 def query_of(filters: RunFilter, limit: int, after: str | None) -> str:
@@ -126,6 +138,7 @@ def summary_of(run: Json) -> RunSummary:
         ended=_time(run["ended_unix_micros"]),
         labels=run["labels"],
         rollbacks=run["rollbacks"],
+        stuck_steps=tuple((it["position"], it["name"]) for it in run.get("stuck_steps", ())),
     )
 
 
@@ -139,6 +152,11 @@ def _step_of(step: Json) -> StepRecord:
         child_id=step.get("child", {}).get("id"),
         sent=_time(step["sent_unix_micros"]),
         returned=_time(step["returned_unix_micros"]),
+        is_settled=step.get("settled", False),
+        is_reused=step.get("reused", False),
+        key=step.get("key"),
+        input=step.get("input"),
+        result=step.get("result"),
     )
 
 
@@ -151,4 +169,5 @@ def history_of(run: Json) -> History:
         output=history.get("output"),
         steps=tuple(map(_step_of, history.get("steps", ()))),
         events=tuple(RunEvent(it["kind"], it["what"], _time(it["unix_micros"])) for it in history.get("events", ())),
+        no_values=history.get("no_values"),
     )

@@ -148,7 +148,7 @@ impl Flow {
     }
 
     pub(super) fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
-        let parent_key = row_key::of_run(self.shared.workflow, self.id());
+        let parent_key = row_key::of_run(self.shared.workflow, &self.shared.id);
         ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key, may_join: self.may_join }
     }
 

@@ -53,7 +53,9 @@ pub struct Flow {
 
 pub(super) struct Shared {
     pub workflow: HandlerId,
-    id: String,
+    pub id: String,
+    /// In a fork, the id that the code takes for its own.
+    pub forked_id: std::cell::OnceCell<Box<str>>,
     /// It means nothing in a worker.
     home: ShardId,
     /// `None` in a worker.
@@ -196,13 +198,20 @@ impl Command {
 
 impl Flow {
     pub(super) fn new(workflow: HandlerId, id: &str, home: ShardId, layout: Option<Arc<Layout>>) -> Flow {
-        let shared = Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
+        let shared = Rc::new(Shared {
+            workflow,
+            id: id.into(),
+            forked_id: Default::default(),
+            home,
+            layout,
+            exchange: RefCell::default(),
+        });
         Flow { shared, is_shielded: false, is_accounted_for: false, may_join: false }
     }
 
-    /// The id that the client gave this workflow.
+    /// The id that the client gave this workflow. In a fork it is that of the run that was forked, so that keys stay the same.
     pub fn id(&self) -> &str {
-        &self.shared.id
+        self.shared.forked_id.get().map_or(&self.shared.id, |id| id)
     }
 
     /// Runs one step on the shard that owns `key`, and comes back with its result.
@@ -242,7 +251,7 @@ impl Flow {
 
     /// The root and the slot of the run's own id.
     pub(super) fn own_address(&self) -> (ShardId, crate::Slot) {
-        (self.layout().root(self.shared.home), self.layout().slot_of(self.shared.home, self.id()))
+        (self.layout().root(self.shared.home), self.layout().slot_of(self.shared.home, &self.shared.id))
     }
 
     pub(super) fn serves(&self, hop: Hop, service: &str) -> bool {

@@ -45,6 +45,8 @@ struct Entry {
     code: Arc<Guarded<Code>>,
     input: Reader,
     queue: CallQueue,
+    /// Of a handler or an effect.
+    output: Option<Reader>,
 }
 
 /// The code of an [`Application`](super::Application), by the ids of its steps.
@@ -57,7 +59,16 @@ pub struct LinkedCode {
 
 impl LinkedCode {
     pub(super) fn insert(&mut self, id: HandlerId, code: Code, input: Reader, queue: CallQueue) {
-        self.entries.insert(id, Entry { code: Arc::new(Guarded::new(code)), input, queue });
+        self.entries.insert(id, Entry { code: Arc::new(Guarded::new(code)), input, queue, output: None });
+    }
+
+    pub(super) fn set_output(&mut self, id: HandlerId, output: Reader) {
+        self.entries.entry(id).and_modify(|entry| entry.output = Some(output));
+    }
+
+    /// An operator's JSON as the step's output type writes it. `None` if this build has no code for the step.
+    pub fn rewrite_output(&self, step: HandlerId, sent: &[u8]) -> Option<Result<Bytes, String>> {
+        Some(self.entries.get(&step)?.output?.rewrite(sent))
     }
 
     pub(super) fn retain(&mut self, is_kept: impl Fn(HandlerId) -> bool) {

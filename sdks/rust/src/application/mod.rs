@@ -17,6 +17,7 @@ mod execution;
 mod failure;
 mod failure_class;
 mod flow;
+mod forks;
 mod gate;
 mod giving_up;
 mod handler;

@@ -300,7 +300,7 @@ impl Flow {
 
     fn ask_for_ticket(&self, ticket: Ticket, uses: u32) -> u32 {
         let (root, slot) = self.own_address();
-        let by = Address { workflow: self.shared.workflow.0, id: self.id().into(), root, slot };
+        let by = Address { workflow: self.shared.workflow.0, id: self.shared.id.clone(), root, slot };
         let position = self.tell_queue(&ticket.key, &Operation::Acquire { by, uses });
         self.exchange().permits.books().tickets.insert(position, ticket);
         position

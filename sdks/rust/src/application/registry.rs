@@ -50,6 +50,7 @@ impl Application {
         });
         let declaration = Declaration::new(handler.service, handler.name, StepKind::Handler);
         self.register::<Input>(handler.service, declaration, Code::Handler(run, handler.pace))
+            .giving::<Output>(handler.service, handler.name)
     }
 
     /// An effect whose call is made at most once.
@@ -129,6 +130,7 @@ impl Application {
             EffectCode { record: run, call, read_input: |input, place| decode_sent::<Input>(input, place).map(drop) };
         let declaration = Declaration { has_small_results: effect.has_small_results, ..declaration };
         self.register::<Input>(effect.service, declaration, Code::Effect(code))
+            .giving::<Output>(effect.service, effect.name)
     }
 
     /// Gives a workflow its code: an `async fn(Flow, Input) -> Result<Output, Failure>`.
@@ -166,6 +168,11 @@ impl Application {
             Arc::make_mut(&mut self.catalog).declare(declaration).unwrap_or_else(|collision| panic!("{collision}"));
         Arc::make_mut(&mut self.code).insert(id, code, Reader::of::<Input>(), queue);
         self.with_service(service)
+    }
+
+    fn giving<Output: Value>(mut self, service: &str, name: &str) -> Self {
+        Arc::make_mut(&mut self.code).set_output(HandlerId::of(service, name), Reader::of::<Output>());
+        self
     }
 
     fn with_service(mut self, service: &'static str) -> Self {

@@ -241,6 +241,14 @@ pub enum RunOrder {
     Supersede { age: Micros, turn: Option<u64> },
     /// Answers `Stream`, even if the run has ended. It wakes no run that sleeps.
     ReadStream(StreamRead),
+    /// Sends the steps that are stuck again now. For a run that is paused in its own code it is a `Resume`.
+    Retry,
+    /// Gives the stuck step at this position an outcome, unless the step gets its own first.
+    Settle { position: u32, outcome: Outcome },
+    /// Changes nothing, and wakes no run. Its `Answer` is a copy of the journal, if the run has not ended or its ending has kept that.
+    Journal,
+    /// Starts a fork under this id, by a plan that was made from such a copy. Answers `Done`, or `Running` if the id is taken.
+    Fork { plan: Bytes },
 }
 
 impl RunOrder {

@@ -38,7 +38,7 @@ pub struct Tally {
 }
 
 impl Call {
-    fn attempts(&self) -> CallAttempts {
+    pub(super) fn attempts(&self) -> CallAttempts {
         let own = self.unclear_answers.saturating_add(self.is_answered.into()).max(self.called.is_some().into());
         CallAttempts {
             position: self.chain.step().position,
@@ -60,12 +60,14 @@ impl Call {
     /// As the call ends. Gives the write of its second dedup record, if it needs one.
     pub(super) fn conclude_attempts(&mut self) -> Option<Write> {
         let attempts = self.has_had_trouble().then(|| self.attempts())?;
-        carry(&mut self.chain, attempts.clone());
-        Some(Write::Remember {
-            position: attempts.position | SECOND_RECORD,
-            dedup: DedupRecord::Attempts(Box::new(attempts)),
-        })
+        Some(second_record_of(&mut self.chain, attempts))
     }
+}
+
+/// The chain takes the attempts home too.
+pub(super) fn second_record_of(chain: &mut Handoff, attempts: CallAttempts) -> Write {
+    carry(chain, attempts.clone());
+    Write::Remember { position: attempts.position | SECOND_RECORD, dedup: DedupRecord::Attempts(Box::new(attempts)) }
 }
 
 fn carry(chain: &mut Handoff, attempts: CallAttempts) {

@@ -8,6 +8,7 @@
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
 //! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit. Retries keep their [`keys`].
 //! What a call is [`emitting`] goes to its run's home.
+//! An operator ends a call by [`settling`] it.
 
 mod abandoned;
 mod attempts;
@@ -23,6 +24,7 @@ mod recording;
 mod refused;
 mod remote;
 mod rooms;
+mod settling;
 mod slow_calls;
 mod splitting;
 mod takeover;
@@ -43,6 +45,7 @@ pub use self::{attempts::repeat_attempts, past::PastCalls, slow_calls::REPORTED_
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Then},
+    refusals::because_of_defect,
 };
 pub use crate::message::{IntentId, Testimony};
 use crate::{
@@ -265,7 +268,10 @@ impl Effects {
                 return executor.park(chain, soon.into(), context);
             }
             Err(InputFault::Loss(loss)) => return executor.report_refusal(&chain, loss.why, Tag::default(), context),
-            // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
+            // Now is the last time at which the step can simply wait or fail. With an intent, it would need the outside's word.
+            Err(InputFault::Defect(failure)) if !context.settings.fails_on_defects => {
+                return executor.report_refusal(&chain, because_of_defect(failure), Tag::default(), context);
+            }
             Err(InputFault::Defect(failure)) if !chain.may_have_called() => {
                 return executor.refuse_step(chain, failure, context);
             }

@@ -22,6 +22,8 @@ impl Effects {
         if call.awaits_first_answer() && !is_idempotent(&call.chain, context) {
             self.tickets.retain(|_, other| *other != step);
             self.call_outside(step, OutsideKind::Resolve, executor, context);
+        } else if call.is_unsent {
+            self.end_pause_of(step);
         }
     }
 }

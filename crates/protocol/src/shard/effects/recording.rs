@@ -13,6 +13,7 @@ use crate::{
     shard::{
         chain::next_hop,
         executor::{Executor, Footprint, Job, Then},
+        refusals::is_because_of_defect,
     },
     speculation::{Fate, Tag},
     workers::Runner,
@@ -84,7 +85,8 @@ impl Effects {
                     }
                     // The intent stays, so the step's next copy asks the outside for the answer again.
                     Some(refusal) => {
-                        if context.catalog.call_limits(handler).attempts.is_some() {
+                        if context.catalog.call_limits(handler).attempts.is_some() || is_because_of_defect(&refusal.why)
+                        {
                             let runner = call.runner.letting_worker_go();
                             self.kept.insert(step, KeptAnswer { runner, ..KeptAnswer::of(&call, answer, None) });
                         }

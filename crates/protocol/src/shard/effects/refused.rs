@@ -1,4 +1,4 @@
-//! Answers that their own build cannot record, of effects whose attempts are limited.
+//! Answers that their own build cannot record, for a defect or in an effect whose attempts are limited.
 //!
 //! Another build must call again for an answer of its own, which is an attempt. So that call waits until there is another build
 //! and the limit allows it. Meanwhile the run is paused, and the first build keeps trying its `record`.

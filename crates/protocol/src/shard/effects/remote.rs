@@ -17,7 +17,7 @@ use crate::{
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        refusals::report_refusal,
+        refusals::{because_of_defect, report_refusal},
     },
     wire_uses::owned,
     workers::{Body, Kind, NEXT_TRY, Origin, Reply},
@@ -30,7 +30,7 @@ const UNFIT_PAUSE: Micros = SECOND;
 pub struct Unsent {
     pub step: StepId,
     effect: HandlerId,
-    not_before: Micros,
+    pub(super) not_before: Micros,
 }
 
 /// Whether the effect's outside could be given this input. Only a worker knows whether its own code can read one.
@@ -92,7 +92,7 @@ impl Effects {
         }
     }
 
-    fn keep_unsent(&mut self, step: StepId, not_before: Micros) {
+    pub(super) fn keep_unsent(&mut self, step: StepId, not_before: Micros) {
         let call = self.open.get_mut(&step).expect("the call is open");
         call.is_unsent = true;
         self.unsent.push(Unsent { step, effect: next_hop(&call.chain).handler, not_before });
@@ -162,7 +162,20 @@ impl Effects {
             return None;
         }
         let effect = next_hop(&call.chain).handler;
+        let pauses = !context.settings.fails_on_defects && !call.chain.is_recalled;
         let (failure, not_before) = match reply {
+            Reply::Message { message: ToNode::Failed { failure, .. }, .. }
+                if pauses && failure.kind == frames::FailureKind::Defect =>
+            {
+                self.tickets.remove(&ticket);
+                self.rooms.got_no_answer(effect);
+                self.await_other_code(step, because_of_defect(Failure::from(failure).after_call()));
+                return None;
+            }
+            Reply::Message { message: ToNode::NotCalled { why }, .. } if pauses => {
+                call.obstacle = Some(because_of_defect(&*why));
+                (None, context.now + UNFIT_PAUSE)
+            }
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {
                 (Some(Failure::from(failure).after_call()), 0)
             }

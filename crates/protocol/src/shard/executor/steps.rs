@@ -17,6 +17,7 @@ use crate::{
     shard::{
         chain::{listener, next_hop, origin, trail_of},
         queue::MOST_WAITING,
+        refusals::because_of_defect,
     },
     speculation::Tag,
     state_machine::{DedupRecord, Header, PartWriter, Undecided},
@@ -155,7 +156,7 @@ impl Executor {
     #[inline]
     pub(super) fn transact(
         &mut self,
-        (&Job { handler, has_waited, .. }, footprint): (&Job, &mut Footprint),
+        (&Job { handler, has_waited, subject, .. }, footprint): (&Job, &mut Footprint),
         (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
         code: impl FnOnce(&mut dyn Access, &Environment) -> Result<Outcome, Withheld>,
@@ -200,8 +201,11 @@ impl Executor {
             outcome = Err(failure_of(handler, failure, context));
             footprint.transcript.iter_mut().for_each(|transcript| transcript.outcome = outcome.clone());
         }
-        if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
+        if let Some(failure) = outcome.as_ref().err().filter(|failure| !failure.keeps_writes()) {
             footprint.writes.clear();
+            if subject.step().is_some() && pauses(handler, failure, context) {
+                footprint.refusal.get_or_insert_with(|| Refusal { why: because_of_defect(failure), is_loss: false });
+            }
         }
         outcome
     }
@@ -341,4 +345,11 @@ impl Executor {
 /// An effect is recorded after its call, so a defect there must not say that nothing was done.
 fn failure_of(handler: HandlerId, failure: Failure, env: &Environment) -> Failure {
     if env.catalog.is_effect(handler) { failure.after_call() } else { failure }
+}
+
+/// Whether the failure is a defect of the application's, for which the step waits until that is mended.
+fn pauses(handler: HandlerId, failure: &Failure, env: &Environment) -> bool {
+    failure.is_defect()
+        && !env.settings.fails_on_defects
+        && env.catalog.service_of(handler) != Some(crate::BUILT_IN_SERVICE)
 }

@@ -96,6 +96,9 @@ impl Leader {
             None => dedup,
         };
         chain.meet_listed_call(dedup.as_ref());
+        if chain.trail.kin.is_some() && !matches!(dedup, Some(DedupRecord::Done { .. })) {
+            chain = effects.repair(chain, executor, context)?;
+        }
         match (dedup, context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 if outcome.is_ok() {

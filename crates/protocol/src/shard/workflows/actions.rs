@@ -13,9 +13,9 @@ use crate::{
     Outcome, RunId,
     application::Execution,
     context::{Context, Environment},
-    history::append_lines_of,
+    history::{Line, append_lines_of},
     shard::executor::Executor,
-    state_machine::{Ending, Header, IndexFacts, Origin, PartWriter, Write},
+    state_machine::{Ending, Header, IndexFacts, Origin, PartWriter, Repair, Write},
 };
 
 /// More than this is not kept from one action for the next.
@@ -74,7 +74,16 @@ impl Workflows {
         let (run, mut parts) = (live.get_mut(&id).expect("the run is live"), buffer.writer());
         let traced = context.settings.trace.then(|| {
             let start = (&run.start, run.rare.started_by);
-            Box::new(trace_advance(id, start, cause.as_ref(), outcome.clone(), &run.progress, context))
+            // A result that a fork has taken over comes from no step.
+            let is_reused = || Line::all_in(lines).any(|line| matches!(line, Line::Reused { .. }));
+            Box::new(trace_advance(
+                id,
+                start,
+                cause.as_ref().filter(|_| !is_reused()),
+                outcome.clone(),
+                &run.progress,
+                context,
+            ))
         });
         let returned = match &cause {
             Some(Write::Journal { position, result }) => Some((*position, result.succeeded)),
@@ -110,8 +119,14 @@ impl Workflows {
         let appended = emitted.and_then(|emitted| {
             run.write_streams((cause.as_ref(), emitted), (retention.stamp(context), &mut parts), executor, context)
         });
+        if is_first && let Some(fork) = run.progress.repairs.as_ref().and_then(|repairs| repairs.fork.clone()) {
+            parts.write(&Write::Repair(Box::new(Repair::Forked(fork))));
+        }
         match outcome {
-            Some(outcome) => run.end(outcome, retention.stamp(context), (&mut parts, lines), context),
+            Some(outcome) => {
+                run.last_line(cause.as_ref(), &outcome, context).iter().for_each(|line| parts.write(line));
+                run.end(outcome, retention.stamp(context), (&mut parts, lines), context)
+            }
             None => run.progress.record_digest(&mut parts, context),
         }
 

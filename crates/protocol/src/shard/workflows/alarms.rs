@@ -85,8 +85,12 @@ impl Workflows {
             self.join_line(id, shortage, context);
             return true;
         }
-        let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
         let is_woken = time > 0 && self.run(id).place.is_none();
+        let earlier_draw = self.run(id).progress.repairs.as_ref().and_then(|repairs| repairs.next_draw());
+        let value = match awaitable {
+            Awaitable::Random => earlier_draw.unwrap_or_else(|| context.random.u64(..)),
+            _ => context.wall_time(),
+        };
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
         if let Some(place) = self.live.get_mut(&id).and_then(|run| run.place.as_mut()).filter(|_| is_woken) {
             self.admission.places.note_woken(place);

@@ -135,9 +135,11 @@ impl Progress {
             Some(why) => RunState::Paused { why: why.into() },
             None => RunState::Running { waiting_for, is_cancelled: self.is_cancelled },
         };
+        let stuck = self.sent.iter().filter_map(|sent| sent.stuck_step(&env.catalog));
         let signal = |wait| if let Awaitable::Signal(name) = wait { Some(name) } else { None };
         RunReport {
             awaited_signals: self.open_waits().filter_map(signal).collect(),
+            stuck_steps: stuck.map(|(position, step)| (position, env.catalog.name_of(step))).collect(),
             ..report(key, summary, state, env)
         }
     }
@@ -203,6 +205,7 @@ fn report(key: &Bytes, summary: &Summary, state: RunState, env: &Environment) ->
         is_sleeping: false,
         why_stuck: None,
         awaited_signals: vec![],
+        stuck_steps: vec![],
         started: summary.started,
         ended: None,
         labels: summary.labels.clone(),

@@ -19,6 +19,7 @@
 //! - A client that asks one of them [`questions`] waits for its answers.
 //! - Their streams have [`stream_writes`] and [`stream_reads`].
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
+//! - [`repair_orders`] give a run its [`repairs`], and copies of its journal for [`rereading`].
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
 //!   and [`tracing`] describes them to the simulator.
@@ -61,7 +62,10 @@ mod quarantined;
 mod questions;
 mod recalls;
 mod refused_orders;
+mod repair_orders;
+mod repairs;
 mod replay;
+mod rereading;
 mod resend_pace;
 mod resending;
 mod retention;
@@ -114,6 +118,10 @@ use self::{
     stored_alarms::StoredAlarms,
     trials::Trials,
     worker_waits::Activations,
+};
+pub use self::{
+    repairs::digest_of,
+    rereading::{AskedChain, Build, Reread},
 };
 use super::{
     admission::{Admission, Waiter},

@@ -49,6 +49,7 @@ impl Workflows {
             RunOrder::Supersede { age, turn } => {
                 return self.supersede(client, &key, (age, turn, aim), executor, context);
             }
+            RunOrder::Fork { plan } => return self.start_fork(client, key, &plan, executor, context),
             order if would_break_built_in_run(workflow, &order, context) => {
                 let why = "this run is the runtime's own, and ends when its schedule is deleted or its queue is empty";
                 return context.respond(client, refuse(why));
@@ -61,6 +62,13 @@ impl Workflows {
                 Some(Stored::Ended(ended)) if order == RunOrder::Describe => {
                     let runs = vec![describe_ended(&key, *ended, context)];
                     context.respond(client, Response::Runs { runs, next: None, children: vec![] })
+                }
+                Some(Stored::Ended(ended)) if order == RunOrder::Journal => {
+                    context.respond(client, self.journal_of_ended(&key, *ended))
+                }
+                Some(Stored::Evicted(run)) if order == RunOrder::Journal => {
+                    let response = self.journal_of_evicted(&run, executor, context);
+                    executor.vouch(client, response, context)
                 }
                 Some(Stored::Ended(ended)) => {
                     let answer = answer_of_ended((&key, &ended), &order, executor, context);
@@ -93,15 +101,21 @@ impl Workflows {
                 context,
             );
         }
+        let is_paused = matches!(self.run(run).progress.phase, Phase::Paused(_));
+        let order = if order == RunOrder::Retry && is_paused { RunOrder::Resume } else { order };
         let target = self.aim_for(&key, &order, Some(run), context);
         let has_resumed =
             order == RunOrder::Resume && aim == Some(Aim { execution: self.run(run).rare.resumed_by, ..target });
         let needs_aim = match order {
             RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon => true,
+            RunOrder::Settle { .. } => true,
             RunOrder::Resume => !has_resumed,
             _ => false,
         };
-        let repeat = self.answer_to_repeated_signal(run, &order, executor, context);
+        let repeat = match &order {
+            RunOrder::Settle { position, outcome } => self.refuse_settlement(run, (*position, outcome), context),
+            _ => self.answer_to_repeated_signal(run, &order, executor, context),
+        };
         let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
@@ -246,7 +260,10 @@ impl Workflows {
                 return Response::Answer(crate::application::check_size("the view", value.len()).map(|()| value));
             }
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
-            RunOrder::Supersede { .. } | RunOrder::ReadStream(_) => unreachable!("it needs no live run"),
+            RunOrder::Supersede { .. } | RunOrder::ReadStream(_) | RunOrder::Fork { .. } => unreachable!("it needs no live run"),
+            RunOrder::Retry => return self.retry(id, executor, context),
+            RunOrder::Settle { position, outcome } => self.settle(id, (position, outcome), executor, context),
+            RunOrder::Journal => return self.journal_of_live(id, executor, context),
             RunOrder::Describe => {
                 let report = self.listing().describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
@@ -259,7 +276,7 @@ impl Workflows {
 
 /// A schedule's timer may be abandoned, since it stays paused for good if its workflow has left the application.
 fn would_break_built_in_run(workflow: HandlerId, order: &RunOrder, env: &Environment) -> bool {
-    let is_harmful = matches!(order, RunOrder::Cancel | RunOrder::Kill)
+    let is_harmful = matches!(order, RunOrder::Cancel | RunOrder::Kill | RunOrder::Settle { .. })
         || (*order == RunOrder::Abandon && workflow != schedules::TIMER.id);
     is_harmful && env.catalog.service_of(workflow) == Some(BUILT_IN_SERVICE)
 }
@@ -269,7 +286,7 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
     match (order, &progress.phase) {
         (RunOrder::Cancel, _) if progress.is_cancelled => Some(Response::Done),
         (RunOrder::Kill, Phase::Killing(_)) => Some(Response::Done),
-        (RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume, Phase::Killing(_)) => {
+        (RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Resume | RunOrder::Retry, Phase::Killing(_)) => {
             Some(refuse("the workflow has been killed, and ends once its steps under way are closed"))
         }
         (RunOrder::Signal { name, id, value, .. }, Phase::Running(running)) => {
@@ -295,6 +312,6 @@ fn refuse_signal(name: &str, labels: usize, value: &[u8], execution: &Execution)
     }
 }
 
-fn refuse(why: &str) -> Response {
+pub(super) fn refuse(why: &str) -> Response {
     Response::Answer(Err(Failure::new(why)))
 }

@@ -7,6 +7,7 @@ use super::{
     joins::Joins,
     open_chains::OpenChains,
     phase::{Phase, Running},
+    repairs::Repairs,
     sent::Sent,
 };
 use crate::{
@@ -57,6 +58,8 @@ pub struct Progress {
     pub lineage: Option<Lineage>,
     /// What the next action logs after its cause: an inheritance, or a signal's body.
     pub rider: Option<Box<Write>>,
+    /// Only if it is a fork, or an operator has settled or retried a step.
+    pub repairs: Option<Box<Repairs>>,
 }
 
 impl Progress {
@@ -68,6 +71,17 @@ impl Progress {
         inheritance: Option<&Inheritance>,
         env: &Environment,
     ) -> Result<(), Hindrance> {
+        self.begin_with(start, inheritance, |input| begin_code(home, start, input, env))
+    }
+
+    /// The same, with what `code` makes of the run's input.
+    #[inline]
+    pub(super) fn begin_with<Why>(
+        &mut self,
+        start: &Start,
+        inheritance: Option<&Inheritance>,
+        code: impl FnOnce(&bytes::Bytes) -> Result<Execution, Why>,
+    ) -> Result<(), Why> {
         let input = inheritance.map_or(&start.input, |it| &it.handover.input);
         *self = Progress {
             inputs: Inputs::new(input.clone()),
@@ -76,7 +90,7 @@ impl Progress {
             is_cancelled: inheritance.is_some_and(|it| it.handover.is_cancelled),
             ..Progress::default()
         };
-        let mut execution = begin_code(home, start, input, env)?;
+        let mut execution = code(input)?;
         inheritance.into_iter().for_each(|it| execution.inherit(&it.handover));
         self.phase = Phase::of(execution);
         Ok(())
@@ -121,6 +135,7 @@ impl Progress {
                 execution.keep_first_input(position, &mut command, first);
             }
             self.reckoning.iter_mut().for_each(|it| it.note_chain(position, &command.hops));
+            self.repairs.iter_mut().for_each(|it| it.note_chain(position, &mut command));
             self.sent.push(Sent::new(position, command, &self.tag), catalog);
         }
         if execution.may_retry_in_place() {
@@ -220,6 +235,11 @@ impl Progress {
             return true;
         }
         self.has_emitting_calls |= *occurrence == Occurrence::CallEmitted;
+        if let (Some(repairs), Occurrence::Granted { awaitable: crate::Awaitable::Random, .. }) =
+            (&mut self.repairs, occurrence)
+        {
+            repairs.draws += 1;
+        }
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
         if let Phase::Running(running) = &mut self.phase { running.execution.witness(occurrence) } else { true }
     }

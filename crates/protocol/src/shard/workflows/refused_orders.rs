@@ -47,7 +47,7 @@ pub(super) fn group_of(key: &[u8], order: &RunOrder) -> Group {
 impl RefusedOrders {
     /// Call it when the response is decided, before that waits at the barrier.
     pub fn note(&mut self, key: &[u8], order: &RunOrder, response: &Response, now: Micros) {
-        let only_reads = matches!(order, RunOrder::Describe | RunOrder::View { .. });
+        let only_reads = matches!(order, RunOrder::Describe | RunOrder::Journal | RunOrder::View { .. });
         if !only_reads && matches!(response, Response::NotFound | Response::Answer(Err(_))) {
             let refused = self.groups.entry(group_of(key, order)).or_default();
             *refused = Refused { count: refused.count + 1, latest: now };

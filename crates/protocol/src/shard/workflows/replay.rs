@@ -9,6 +9,7 @@ use super::{
     journal::{Line, settled_lines},
     phase::Phase,
     progress::Progress,
+    repairs::Repairs,
 };
 use crate::{
     Catalog, Occurrence, ShardId,
@@ -67,6 +68,7 @@ impl Replay {
             .find_map(|it| if let Write::Asked(step_digest) = it { Some(*step_digest) } else { None });
         progress.journaled_digest = step_digest.unwrap_or_default();
         progress.inputs.expect(writes.clone());
+        progress.repairs = Repairs::of_journal(writes.clone(), progress.phase.execution());
         let lines = writes.clone().filter(|write| write.wakes_code()).count();
         let lines_run = lines.saturating_sub(progress.journaled_digest.lines_not_run as usize);
         let mut not_run = writes.clone().filter(|write| write.wakes_code()).skip(lines_run);

@@ -26,8 +26,9 @@ impl Workflows {
             }
             // Children are not counted: a shard that had no room for one relies on being asked again.
             let run = self.live.get_mut(&id).expect("the run is live");
-            let overdue =
-                run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context) && !sent.is_resting());
+            let overdue = run.progress.sent.iter().find(|sent| {
+                sent.due <= now && !sent.is_child(context) && !sent.is_resting() && !sent.is_held_by_fork()
+            });
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
                 self.admission.places.note_overdue(place, chain.first_sent, now);
             }

@@ -105,8 +105,10 @@ impl Workflows {
         executor.carry(trail, context);
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
-        // How long a child takes says nothing about the cluster.
-        if !context.catalog.is_workflow(result.last) {
+        // How long a child or a reused result takes says nothing about the cluster.
+        if run.progress.repairs.as_ref().is_some_and(|repairs| repairs.answers(&sent, &context.catalog)) {
+            Line::Reused { position: trail.position }.append_to(&mut self.history_lines);
+        } else if !context.catalog.is_workflow(result.last) {
             let hops = &sent.command.hops;
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
             let through = visited.iter().map(|&hop| context.routed(hop));

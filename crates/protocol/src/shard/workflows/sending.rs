@@ -73,6 +73,11 @@ impl Workflows {
                 }
             };
             sent.note_copy(goes_first, resend_delay, context);
+            if let Some(unsent) = run.progress.repairs.as_ref().and_then(|it| it.unsent(sent, &context.catalog)) {
+                self.agenda.insert((sent.due, id));
+                run.keep_from_sending((id, which), unsent, executor, context);
+                continue;
+            }
             let sent = &*run.progress.sent[which];
 
             let mut ahead = Hops::from_slice(&sent.command.hops[..steps]);
@@ -152,6 +157,10 @@ impl Run {
         }
         if let Some(key) = &sent.command.earlier_key {
             kin.get_or_insert_with(|| Kin::of_run(*original)).earlier_key = Some((**key).clone());
+        }
+        if let Some(repairs) = &progress.repairs {
+            let kin = kin.get_or_insert_with(|| Kin::of_run(*original));
+            (kin.settlements, kin.is_retried) = (repairs.settlements_for(sent), repairs.is_retrying);
         }
         Kin::note_restore(&mut kin, id, start.doubt.of_chain(sent.position, is_child), terms);
         kin

@@ -34,12 +34,16 @@ pub struct Sent {
 /// Why a chain is getting nowhere.
 pub struct Obstacle {
     why: String,
+    /// The position of the step that it holds up.
+    pub step: u32,
+    /// The chain is not sent at all, and its last step stands for it.
+    pub is_held_by_fork: bool,
     was_sent_again: bool,
 }
 
 impl Obstacle {
-    pub fn new(why: String) -> Box<Obstacle> {
-        Box::new(Obstacle { why, was_sent_again: false })
+    pub fn new(why: String, step: u32, is_held_by_fork: bool) -> Box<Obstacle> {
+        Box::new(Obstacle { why, step, is_held_by_fork, was_sent_again: false })
     }
 
     pub fn why(&self) -> &str {

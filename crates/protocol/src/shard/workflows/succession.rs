@@ -4,7 +4,7 @@
 //! no other shard's unsaved work. Its start can then be lost with this leader, as a client's can, but is never discarded.
 //! Until that moment the old run takes orders as usual, so there is none at which a signal has nowhere to go.
 
-use super::{Run, Workflows, orders::LARGEST_SIGNAL_BYTES, phase::Phase, progress::Progress};
+use super::{Run, Workflows, orders::LARGEST_SIGNAL_BYTES, phase::Phase, progress::Progress, repairs::Repairs};
 use crate::{
     RunId,
     context::Context,
@@ -21,7 +21,7 @@ impl Workflows {
         if !run.progress.tag.points().iter().all(|point| point.shares_incarnation_with(&own)) {
             return;
         }
-        let Progress { phase, newest, signals, lineage, reckoning, .. } = std::mem::take(&mut run.progress);
+        let Progress { phase, newest, signals, lineage, reckoning, repairs, .. } = std::mem::take(&mut run.progress);
         let execution = phase.execution().expect("its code has asked for a successor");
         let handover = execution.hand_over(&context.catalog);
         let build = execution.history().and_then(|history| history.build());
@@ -47,6 +47,8 @@ impl Workflows {
         if let Some(mut history) = run.progress.phase.execution().and_then(|execution| execution.history()) {
             history.predecessors_build = build;
         }
+        let fork = repairs.and_then(|repairs| repairs.fork_for_successor());
+        run.progress.repairs = fork.map(|fork| Repairs::of_fork(fork, run.progress.phase.execution()));
         (run.clients, run.rare.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
         (run.progress.newest, run.progress.rider) = (newest, Some(Box::new(Write::Inherit(inheritance))));
         run.progress.inherited_cancellation = cancellation;

@@ -5,7 +5,7 @@ use super::{Workflows, sent::Obstacle};
 use crate::{
     Event,
     context::Context,
-    shard::refusals::{Cause, Unsupported},
+    shard::refusals::{Cause, Unsupported, is_because_of_defect},
 };
 
 impl Workflows {
@@ -13,6 +13,7 @@ impl Workflows {
         let Some(run) = self.live.get_mut(&refusal.run) else { return };
         let Some(sent) = run.progress.sent.at_mut(refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.catalog.name_of(refusal.handler));
+        let is_defect = matches!(&refusal.cause, Cause::Refused(why) if is_because_of_defect(why));
         let why = match refusal.cause {
             Cause::Calling(attempts) => return sent.call = Some(Box::new((attempts, context.now))),
             Cause::Refused(why) => format!("on {shard}, `{step}` {why}"),
@@ -24,8 +25,12 @@ impl Workflows {
             }
         };
         run.summary.note_pause();
-        if sent.obstacle.replace(Obstacle::new(why.clone())).is_none() {
+        if sent.obstacle.replace(Obstacle::new(why.clone(), refusal.step, false)).is_none() {
             context.report(Event::Paused { run: refusal.run, id: run.start.id().into(), why });
+        }
+        // A defect may meet any number of runs and last for days, and must not keep the others out.
+        if is_defect {
+            self.leave_place(refusal.run, context);
         }
     }
 }

@@ -255,6 +255,7 @@ impl PartWriter<'_> {
             | Write::Killed(_)
             | Write::SignalBody { .. }
             | Write::JoinsHeld
+            | Write::Repair(_)
             | Write::History(_) => operation::JOURNAL_LINE,
         };
         self.line(operation, write);

@@ -18,6 +18,7 @@ pub struct GeneratedSagas<const HAS_PLAIN_STEPS: bool = false> {
 }
 
 impl<const HAS_PLAIN_STEPS: bool> Workload for GeneratedSagas<HAS_PLAIN_STEPS> {
+    const FAILS_ON_DEFECTS: bool = true;
     const RUNS_IN_WORKERS: bool = true;
 
     fn new(_: &mut Dice) -> Self {

@@ -51,6 +51,7 @@ impl Minefield {
 }
 
 impl Workload for Minefield {
+    const FAILS_ON_DEFECTS: bool = true;
     const RUNS_IN_WORKERS: bool = true;
 
     fn new(dice: &mut Dice) -> Minefield {

@@ -3,6 +3,7 @@
 mod balancer;
 mod ingresses;
 mod questions;
+mod repairs;
 mod schedules;
 mod status;
 mod streams;
@@ -207,7 +208,7 @@ impl HttpClient {
         workflow: &Workflow<Input, Output>,
         id: &str,
     ) -> Result<WorkflowReport, HttpError> {
-        let path = format!("/v1/runs/{}/{}/{}", workflow.service(), workflow.name(), segment(id)?);
+        let path = repairs::run_path(workflow, id)?;
         serde_json::from_slice(&self.send(Method::GET, path, Bytes::new()).await?).map_err(mismatch)
     }
 

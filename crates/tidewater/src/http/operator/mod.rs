@@ -7,6 +7,8 @@ pub mod backup;
 mod json_body;
 pub(super) mod limits;
 mod paging;
+mod repair_routes;
+pub(crate) mod repairs;
 pub mod reshaping;
 pub(super) mod run_reports;
 pub(super) mod runs;
@@ -59,6 +61,7 @@ pub fn routes(ingress: Ingress) -> Router {
         .route("/v1/workers", get(workers::workers))
         .route("/v1/shards/{service}/{number}/override", post(override_shard))
         .merge(backup::routes())
+        .merge(repair_routes::routes())
         .merge(reshaping::routes())
         .merge(runs::routes())
         .merge(tokens::routes())

@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use tidewater_protocol::{
     Catalog, JournalLine, Layout, Purpose, RunReport, RunState,
     history::{RunEvent, RunHistory, Standing, StepOutcome, StepRecord},
+    repair::StepValues,
 };
 
 use crate::{Client, ClientError, Leftovers, SignalId};
@@ -53,6 +54,9 @@ pub struct WorkflowReport {
     /// The names of the signals among those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_signals: Vec<String>,
+    /// The steps that an operator may settle.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stuck_steps: Vec<StuckStep>,
     /// `None` if it began under a version that kept no times.
     pub started_unix_micros: Option<u64>,
     /// Likewise, or if it has not ended.
@@ -77,6 +81,15 @@ pub struct WorkflowReport {
     pub leftovers: String,
 }
 
+/// A step whose code has a defect, or whose call is slow or failing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StuckStep {
+    /// Its number in the run, from zero.
+    pub position: u32,
+    /// Its handler or effect, such as `payment/charge`.
+    pub name: String,
+}
+
 /// What a run has done. All of it is durable, but for the attempts of a call that is still under way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryReport {
@@ -89,6 +102,9 @@ pub struct HistoryReport {
     pub steps: Vec<StepReport>,
     /// All else that has happened to it, in order.
     pub events: Vec<EventReport>,
+    /// Why its steps have no values, though those were asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_values: Option<String>,
 }
 
 /// A value as it is stored, so that no number in it is rounded.
@@ -104,7 +120,7 @@ impl PartialEq for JsonText {
 impl Eq for JsonText {}
 
 /// An output of `null` is an output too.
-fn present<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<JsonText>, D::Error> {
+pub(super) fn present<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<JsonText>, D::Error> {
     JsonText::deserialize(deserializer).map(Some)
 }
 
@@ -130,6 +146,21 @@ pub struct StepReport {
     pub sent_unix_micros: Option<u64>,
     /// When its chain came back.
     pub returned_unix_micros: Option<u64>,
+    /// Its outcome is one that an operator gave it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub settled: bool,
+    /// The run is a fork, and did not send this step: its outcome is an earlier run's, or an operator's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reused: bool,
+    /// This and the next two come only if values are asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// What it was given, if it is the first of its chain.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "present")]
+    pub input: Option<JsonText>,
+    /// What it returned, if it is the last of its chain.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "present")]
+    pub result: Option<JsonText>,
 }
 
 /// A step that is a workflow.
@@ -144,7 +175,7 @@ pub struct ChildReport {
 /// Something other than a step that has happened to a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventReport {
-    /// `signal`, `timer`, `patch`, `cancelled`, `killed`, `continued` or `rollback`.
+    /// `signal`, `timer`, `patch`, `cancelled`, `killed`, `continued`, `rollback`, `settled` or `forked`.
     pub kind: String,
     /// The same, in words and with its details.
     pub what: String,
@@ -185,6 +216,7 @@ impl From<RunReport> for WorkflowReport {
             reason,
             waiting_for,
             awaited_signals: run.awaited_signals,
+            stuck_steps: run.stuck_steps.into_iter().map(|(position, name)| StuckStep { position, name }).collect(),
             started_unix_micros: run.started,
             ended_unix_micros: run.ended,
             labels: run.labels.iter().map(|(name, value)| (name.into(), value.into())).collect(),
@@ -216,7 +248,18 @@ impl HistoryReport {
             output: history.output.as_deref().map(json).transpose().ok()?,
             steps: (0..).zip(steps).map(|(position, step)| StepReport::new(position, step, catalog)).collect(),
             events: events.into_iter().map(|(time, event)| EventReport::new(time, event, layout)).collect(),
+            no_values: None,
         })
+    }
+
+    /// The run may have gone on between the two reads, so a step that is under way gets no result.
+    pub(super) fn add_values(&mut self, mut values: BTreeMap<u32, StepValues>) {
+        let json = |value: Option<bytes::Bytes>| serde_json::from_slice(&value?).ok();
+        for step in &mut self.steps {
+            let StepValues { key, input, result } = values.remove(&step.position).unwrap_or_default();
+            let result = result.filter(|_| step.outcome != StepOutcome::UnderWay);
+            (step.key, step.input, step.result) = (key, json(input), json(result));
+        }
     }
 }
 
@@ -237,6 +280,11 @@ impl StepReport {
             child: step.child.map(|(id, it)| ChildReport { id, purpose: purpose(it).into() }),
             sent_unix_micros: step.sent,
             returned_unix_micros: step.returned,
+            settled: step.is_settled,
+            reused: step.is_reused,
+            key: None,
+            input: None,
+            result: None,
         }
     }
 }
@@ -253,6 +301,14 @@ impl EventReport {
             RunEvent::Cancelled { by_parent: false } => ("cancelled", "a client or an operator cancelled it".into()),
             RunEvent::Killed => ("killed", "an operator killed it".into()),
             RunEvent::Continued => ("continued", "it continued from an earlier run, whose steps are not kept".into()),
+            RunEvent::Settled { position, is_result } => (
+                "settled",
+                format!("an operator gave step {position} a {}", if is_result { "result" } else { "failure" }),
+            ),
+            RunEvent::Forked(origin) => {
+                let step = origin.from_step.map(|step| format!(", at step {step}")).unwrap_or_default();
+                ("forked", format!("an operator forked it from `{}`{step}", origin.id))
+            }
             RunEvent::RolledBack { .. } => {
                 let shard = shard.as_deref().unwrap_or("a shard");
                 (

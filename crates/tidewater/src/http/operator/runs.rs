@@ -9,7 +9,9 @@ use axum::{
     routing::{get, post, put},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{HandlerId, Request, Response, RunOrder, ShardRequest, Until};
+use tidewater_protocol::{
+    HandlerId, Outcome, Request, Response, RunOrder, RunReport, ShardRequest, Until, repair::RunJournal,
+};
 
 use super::{Operator, OperatorWith, run_reports::WorkflowReport};
 use crate::{
@@ -39,6 +41,13 @@ struct Killing {
     abandon: bool,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Showing {
+    #[serde(default)]
+    values: bool,
+}
+
 pub(super) fn routes() -> Router<Ingress> {
     let signal = put(signal).layer(DefaultBodyLimit::max(LARGEST_BODY_BYTES));
     Router::new()
@@ -52,15 +61,15 @@ pub(super) fn routes() -> Router<Ingress> {
 }
 
 #[derive(Deserialize)]
-struct RunName {
-    service: String,
-    name: String,
+pub(super) struct RunName {
+    pub service: String,
+    pub name: String,
     /// A child's id may be empty, which the last segment of a route may not.
     #[serde(default)]
-    id: String,
+    pub id: String,
 }
 
-type Segments<T> = Result<Path<T>, PathRejection>;
+pub(super) type Segments<T> = Result<Path<T>, PathRejection>;
 
 impl RunName {
     fn workflow(&self) -> HandlerId {
@@ -73,21 +82,31 @@ impl RunName {
         Ok(Request::Shard(home, request))
     }
 
-    async fn order(&self, client: &Client, order: RunOrder) -> Result<Request, ClientError> {
+    pub async fn order(&self, client: &Client, order: RunOrder) -> Result<Request, ClientError> {
         self.request(client, ShardRequest::order(self.workflow(), self.id.clone(), order)).await
     }
 
     async fn describe(&self, client: &Client) -> Result<WorkflowReport, ClientError> {
+        WorkflowReport::with_history(self.report(client).await?, client)
+    }
+
+    pub async fn report(&self, client: &Client) -> Result<RunReport, ClientError> {
         match client.ask(self.order(client, RunOrder::Describe).await?).await? {
-            Response::Runs { mut runs, .. } => {
-                WorkflowReport::with_history(runs.pop().ok_or(ClientError::Mismatch)?, client)
-            }
+            Response::Runs { mut runs, .. } => runs.pop().ok_or(ClientError::Mismatch),
+            _ => Err(ClientError::NotFound),
+        }
+    }
+
+    /// The bytes of a [`RunJournal`], or why there is none.
+    pub async fn journal(&self, client: &Client) -> Result<Outcome, ClientError> {
+        match client.ask(self.order(client, RunOrder::Journal).await?).await? {
+            Response::Answer(journal) => Ok(journal),
             _ => Err(ClientError::NotFound),
         }
     }
 
     /// The order is logged before it is sent too, since it may act though its sender hangs up.
-    async fn logged<T>(
+    pub async fn logged<T>(
         &self,
         order: &str,
         sending: impl Future<Output = Result<T, ClientError>>,
@@ -127,8 +146,22 @@ impl Client {
     }
 }
 
-async fn show(Operator(client): Operator, path: Segments<RunName>) -> Result<Json<WorkflowReport>, Problem> {
-    Ok(Json(path?.describe(&client).await?))
+async fn show(
+    OperatorWith(client, Showing { values }): OperatorWith<Showing>,
+    path: Segments<RunName>,
+) -> Result<Json<WorkflowReport>, Problem> {
+    let Path(run) = path?;
+    let mut report = run.describe(&client).await?;
+    if let Some(history) = report.history.as_mut().filter(|_| values) {
+        match run.journal(&client).await? {
+            Ok(journal) => {
+                let journal = RunJournal::decode(&journal).ok_or(ClientError::Mismatch)?;
+                history.add_values(client.on_own_build(|build| journal.values(build)));
+            }
+            Err(why) => history.no_values = Some(why.to_string()),
+        }
+    }
+    Ok(Json(report))
 }
 
 async fn view(
@@ -163,7 +196,7 @@ async fn give_order(
     let order = match word.as_str() {
         "cancel" => RunOrder::Cancel,
         "resume" => RunOrder::Resume,
-        _ => return Err(Problem::not_found("the orders are `cancel`, `resume` and `kill`")),
+        _ => return Err(Problem::not_found("the orders are `cancel`, `resume`, `kill`, `retry`, `settle` and `fork`")),
     };
     let run = RunName { service, name, id };
     Ok(Json(OrderReport { delivery: run.logged(&word, client.deliver(run.order(&client, order).await?)).await? }))

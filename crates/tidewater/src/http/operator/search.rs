@@ -200,7 +200,7 @@ pub(super) async fn list(
     }
 }
 
-fn read_filter(parameters: &[(String, String)]) -> Result<RunFilter, String> {
+pub(super) fn read_filter(parameters: &[(String, String)]) -> Result<RunFilter, String> {
     let is_unfiltered = parameters.iter().all(|(name, _)| name == "limit" || name == "from");
     let mut filter = RunFilter { ended: is_unfiltered.then_some(false), ..RunFilter::default() };
     for (place, (name, value)) in parameters.iter().enumerate() {

@@ -4,7 +4,7 @@ use std::{env, io, process::ExitCode, time::Duration};
 
 use serde_json::{Value, json};
 use tidewater::{
-    Answered, Followed, HttpClient, HttpError, Question, RunFilter, Schedule, ScheduleReport, Workflow,
+    Answered, Followed, HttpClient, HttpError, Question, Repair, RunFilter, Schedule, ScheduleReport, Workflow,
     http::client::{RunState, Status},
 };
 
@@ -122,6 +122,27 @@ async fn make(
                 "status": run.status, "labels": run.labels, "input": history.input, "output": history.output,
                 "steps": steps, "events": events,
             })
+        }
+        ("retry", []) => json!(operator().retry(&workflow, &id).await?.outcome),
+        ("settle", [settlement]) => json!(operator().settle(&workflow, &id, read(settlement)).await?.outcome),
+        ("fork", [request]) => operator().fork(&workflow, &id, read(request)).await?.into(),
+        ("repair-all", [repair]) => {
+            let repair = match crate::parts(repair) {
+                ("settle", [settlement]) => Repair::Settle(read(settlement)),
+                ("fork", [request]) => Repair::Fork(read(request)),
+                _ => Repair::Retry,
+            };
+            let filter = RunFilter { labels: vec![("batch".into(), id)], ..RunFilter::default() };
+            operator()
+                .repair_all(&filter, &repair)
+                .await?
+                .iter()
+                .map(|it| json!([it.id, it.outcome, it.fork]))
+                .collect()
+        }
+        ("values", []) => {
+            let history = operator().history_with_values(&workflow, &id).await?.history.expect("this build keeps it");
+            history.steps.iter().map(|it| json!([it.key, it.input, it.result])).collect()
         }
         ("runs", [label]) => {
             let filter =

@@ -56,6 +56,8 @@ pub struct History {
     /// Few runs have any that were set again.
     pub(super) timers: Option<Box<Timers>>,
     pub(in crate::application) child_ids: ChildIds,
+    /// In a fork, the id and the seed of the run that was forked.
+    pub(in crate::application) forked: Option<Box<(String, Option<Seed>)>>,
     /// How many of the journaled children have such ids.
     derived_children: u32,
 }
@@ -107,6 +109,7 @@ impl History {
             heeded_limit: None,
             timers: None,
             child_ids: ChildIds::default(),
+            forked: None,
             derived_children: 0,
         }
     }
@@ -125,6 +128,11 @@ impl History {
     pub(in crate::application) fn inherit(&mut self, is_cancelled: bool) {
         self.open.iter_mut().for_each(|first| first.is_cancelled = is_cancelled);
         self.is_successor = true;
+    }
+
+    /// `None` while the node may still choose it.
+    pub fn seed(&self) -> Option<Seed> {
+        self.decided.first().and_then(|(_, first)| first.seed).or_else(|| self.forked.as_ref()?.1)
     }
 
     pub fn is_deciding(&self) -> bool {
@@ -189,7 +197,7 @@ impl History {
         if !terms.is_start {
             return Ok(frames::ToWorker::Activate { activation: open? });
         }
-        let seed = self.decided.first().and_then(|(_, first)| first.seed).unwrap_or(terms.seed);
+        let (id, seed) = (self.forked.as_ref().map_or(id, |it| &it.0), self.seed().unwrap_or(terms.seed));
         let decided = self.decided.iter().map(|(activation, decision)| activation.to_frame(decision.time_ms));
         let patches = self.patches().map(|(name, _)| name).filter(|name| Receipt::in_patch(name).is_none());
         let patches = patches.chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
@@ -247,7 +255,7 @@ impl History {
         if codec::size(&commands) > JOURNAL_BYTES {
             commands = vec![Command::TooLarge];
         }
-        let seed = self.decided.is_empty().then_some(terms.seed);
+        let seed = self.decided.is_empty().then(|| self.seed().unwrap_or(terms.seed));
         let new_build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build: new_build, commands }));
         self.accept_retiming(timers::decision_of(retimed, build));
@@ -309,6 +317,7 @@ impl History {
             awaited: self.awaited.clone(),
             timers: self.timers.clone(),
             child_ids: self.child_ids.clone(),
+            forked: self.forked.clone(),
             ..History::new(self.input.clone())
         };
         (!self.is_unbegun()).then(copy)

@@ -30,6 +30,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 pub use self::decision::Decision;
+pub(super) use self::decision::Seed;
 pub use self::{
     decision::Names,
     history::{History, Terms},

@@ -11,7 +11,8 @@ import { button } from "./parts.js";
  * @property {string} consequence
  * @property {Children} [fields]
  * @property {string} verb For the button that sends it.
- * @property {(fields: FormData) => Promise<string>} send Says what became of the order. It must be safe to repeat.
+ * @property {(fields: FormData, signal: AbortSignal) => Promise<string>} send Says what became of the order. It must be
+ *   safe to repeat. The signal is aborted if the operator goes back, and no further request may then be sent.
  */
 
 /**
@@ -25,7 +26,13 @@ export function confirmOrder({ question, consequence, fields, verb, send }, outc
   const words = [html("h2", { id: "question" }, question), html("p", {}, consequence)];
   const form = html("form", {}, words, fields, refusal, html("div", { class: "buttons" }, back, submit));
   const dialog = html("dialog", { "aria-labelledby": "question" }, form);
-  dialog.onclose = () => dialog.remove();
+  const gone = new AbortController();
+  dialog.onclose = () => {
+    gone.abort();
+    dialog.remove();
+  };
+  // Enter in any field would send the order.
+  back.autofocus = true;
   form.onsubmit = async (event) => {
     event.preventDefault();
     // A disabled button would lose the keyboard's focus.
@@ -33,7 +40,7 @@ export function confirmOrder({ question, consequence, fields, verb, send }, outc
     submit.ariaDisabled = "true";
     refusal.textContent = "";
     try {
-      outcome.textContent = await send(new FormData(form));
+      outcome.textContent = await send(new FormData(form), gone.signal);
       dialog.close();
       outcome.focus();
     } catch (error) {

@@ -67,6 +67,7 @@ export interface Run {
   reason: string | null;
   waiting_for: string[];
   awaited_signals?: string[];
+  stuck_steps?: { position: number; name: string }[];
   started_unix_micros: number | null;
   ended_unix_micros: number | null;
   labels: Record<string, string>;
@@ -77,7 +78,15 @@ export interface Run {
   no_history?: string;
 }
 
+export interface Repaired {
+  id: string;
+  outcome: "done" | "ended" | "refused" | "unknown";
+  fork?: string;
+  reason?: string;
+}
+
 export interface History {
+  no_values?: string;
   input: unknown;
   output?: unknown;
   steps: Step[];
@@ -94,6 +103,11 @@ export interface Step {
   child?: { id: string; purpose: string };
   sent_unix_micros: number | null;
   returned_unix_micros: number | null;
+  settled?: boolean;
+  reused?: boolean;
+  key?: string;
+  input?: unknown;
+  result?: unknown;
 }
 
 export interface Timeline {

@@ -1,15 +1,19 @@
-// The orders that an operator can give a run: signal, resume, cancel and kill.
+// The orders that an operator can give a run: signal, resume, cancel and kill, and the repairs.
 
 import { send } from "../api.js";
 import { confirmOrder, freshId } from "../confirm.js";
 import { html } from "../draw.js";
 import { button, pathOf, verbatim } from "../parts.js";
+import { REPAIRS, repairOne, titleOf } from "./repairs.js";
 
 /** @import { Order } from "../confirm.js" */
 /** @import { Feed } from "../feed.js" */
 /** @import { Run } from "../reports.js" */
 
 const TOO_LATE = "The run had ended already, so nothing was changed.";
+
+/** @type {(run: Run) => boolean} */
+export const hasEnded = (run) => ["succeeded", "failed", "cancelled"].includes(run.state);
 
 /** @type {(run: Run, outcome: HTMLElement, feed: Feed<Run>) => HTMLElement[]} */
 export function orderButtons(run, outcome, feed) {
@@ -21,6 +25,8 @@ export function orderButtons(run, outcome, feed) {
     ["Cancel", cancel, !isBeingKilled && run.state !== "cancelling"],
     ["Kill", kill, true],
   ];
+  if (hasEnded(run)) orders.length = 0;
+  for (const repair of REPAIRS) orders.push([titleOf(repair), (run) => repairOne(repair, run), repair.applies(run)]);
   // A button that does not apply is only hidden, so that a refresh never turns a focused one into another.
   return orders.map(([word, order, applies]) => {
     const question = () => [`${word} ${run.workflow} `, verbatim(run.id), "?"];
@@ -63,12 +69,13 @@ const kill = (run) => ({
     "Abandon its open calls, and end it at once. Those may still happen, and its result names them.",
   ),
   verb: "Kill the run",
-  async send(fields) {
+  async send(fields, signal) {
     /** @type {(abandon: boolean) => Promise<Run>} */
     const order = (abandon) => send(`${pathOf("runs", run)}/kill?abandon=${abandon}`, { method: "POST" });
     // A plain kill first finds out which steps have happened, so that only the rest are left in doubt.
     const killed = await order(false);
-    const { state, history } = killed.state === "killing" && fields.has("abandon") ? await order(true) : killed;
+    const abandons = killed.state === "killing" && fields.has("abandon") && !signal.aborted;
+    const { state, history } = abandons ? await order(true) : killed;
     if (state !== "killing" && !history?.events.some((event) => event.kind === "killed")) return TOO_LATE;
     return state === "killing" ? "The kill is durable. The run ends once its calls are closed." : "The run has ended.";
   },

@@ -20,7 +20,7 @@ import {
 } from "../parts.js";
 import { draw as drawTimeline } from "../timeline.js";
 import { recoveryLink } from "./incidents.js";
-import { orderButtons } from "./orders.js";
+import { hasEnded, orderButtons } from "./orders.js";
 import { labelsOf, statusOf, waitsOf } from "./runs.js";
 
 /** @import { Children } from "../draw.js" */
@@ -45,22 +45,20 @@ export function runPage({ query, signal }) {
     return { title, parts: [note("A browser cannot ask for a run of this name. Use the command `workflows show`.")] };
   }
   /** @type {Feed<Run>} */
-  const feed = new Feed(path, 2, signal, hasEnded);
+  const feed = new Feed(query.has("values") ? `${path}?values=true` : path, 2, signal, hasEnded);
+  const toValues = !query.has("values") && link("Show inputs and results", "runs/run", { workflow, id, values: "1" });
   const outcome = outcomeLine();
   const render = (/** @type {Run} */ run) => [
     html(
       "section",
       { id: "standing" },
-      html("div", { class: "buttons" }, statusOf(run), !hasEnded(run) && orderButtons(run, outcome, feed)),
+      html("div", { class: "buttons" }, statusOf(run), orderButtons(run, outcome, feed)),
       facts(run),
     ),
-    run.history ? history(run.history) : section("steps", "Steps", note(`It has no history: ${run.no_history}.`)),
+    run.history ? history(run.history, toValues) : section("steps", "Steps", note(`It has no history: ${run.no_history}.`)),
   ];
   return { title, parts: [outcome, live(feed, signal, render), timeline(path, signal)] };
 }
-
-/** @type {(run: Run) => boolean} */
-const hasEnded = (run) => ["succeeded", "failed", "cancelled"].includes(run.state);
 
 /** @type {(run: Run) => HTMLElement} */
 function facts(run) {
@@ -70,7 +68,7 @@ function facts(run) {
     Workflow: link(run.workflow, "runs", { workflow: run.workflow }),
     Why: run.reason && verbatim(run.reason),
     "Held up at":
-      run.stuck && run.history?.steps.find((step) => step.outcome === "under_way" && step.last_call_error)?.name,
+      (run.stuck || run.state === "paused") && run.stuck_steps?.map((step) => step.name).join(", "),
     "Waiting for": waitsOf(run),
     Started: date(run.started_unix_micros),
     Ended: [date(run.ended_unix_micros), took && `, after ${took}`],
@@ -87,8 +85,9 @@ function facts(run) {
   );
 }
 
-/** @type {(history: History) => Children} */
-function history({ input, output, steps, events }) {
+/** @type {(history: History, toValues: Children) => Children} */
+function history({ input, output, steps, events, no_values }, toValues) {
+  const inline = (/** @type {unknown} */ value) => value !== undefined && html("code", {}, JSON.stringify(value));
   const stepRows = table(
     steps,
     {
@@ -96,7 +95,14 @@ function history({ input, output, steps, events }) {
         `${position}. ${name}`,
         child && [` (${child.purpose} `, runLink({ workflow: name, id: child.id }), ")"],
       ],
-      Outcome: ({ outcome }) => badge(outcome.replace("_", " "), TONES[outcome]),
+      Outcome: ({ outcome, settled, reused }) => [
+        badge(outcome.replace("_", " "), TONES[outcome]),
+        settled && " settled by an operator",
+        reused && " not sent again",
+      ],
+      Key: ({ key }) => key && verbatim(key),
+      Input: (step) => inline(step.input),
+      Result: (step) => inline(step.result),
       Attempts: ({ attempts, outcome }) => attempts || (["under_way", "in_doubt"].includes(outcome) ? "not known" : 0),
       Error: (step) => step.error && verbatim(step.error),
       "Last unclear attempt": (step) => step.last_call_error && verbatim(step.last_call_error),
@@ -116,7 +122,7 @@ function history({ input, output, steps, events }) {
     output !== undefined && section("output", "Output", json(output)),
   ];
   return [
-    section("steps", "Steps", stepRows),
+    section("steps", "Steps", stepRows, no_values ? note(`No values are shown: ${no_values}.`) : html("p", {}, toValues)),
     events.length > 0 && section("events", "Events", eventRows),
     html("div", { class: "pair" }, values),
   ];

@@ -3,6 +3,7 @@
 // The list does not refresh by itself, since its rows would move from under the pointer. It says when it was made.
 
 import { get } from "../api.js";
+import { outcomeLine } from "../confirm.js";
 import { count, html, note } from "../draw.js";
 import { morph } from "../morph.js";
 import {
@@ -20,6 +21,7 @@ import {
   table,
   verbatim,
 } from "../parts.js";
+import { bulkButtons } from "./repairs.js";
 
 /** @import { Children } from "../draw.js" */
 /** @import { Tone } from "../parts.js" */
@@ -70,6 +72,7 @@ export function waitsOf({ waiting_for }) {
 export function runsPage({ query, signal, overview }) {
   const results = html("section", { id: "results" }, note("Searching…"));
   const workflows = html("datalist", { id: "workflow-names" });
+  const outcome = outcomeLine();
   overview.subscribe(signal, () => morph(workflows, options(Object.keys(overview.report?.trouble.workflows ?? {}))));
 
   const search = async () => {
@@ -91,9 +94,10 @@ export function runsPage({ query, signal, overview }) {
     html("span", { class: "note" }, `${count(workflows.length, "run")} on this page, as of `, date(askedAt)),
     query.has("from") && link("Newest", "runs", startingFrom(query, null)),
     next && html("a", { href: address("runs", startingFrom(query, next)), rel: "next" }, "Older"),
+    bulkButtons(query, workflows, outcome, search),
   ];
   search();
-  return { title: "Runs", parts: [filters(query), workflows, results] };
+  return { title: "Runs", parts: [filters(query), workflows, outcome, results] };
 }
 
 /** @type {(query: URLSearchParams, from: string | null) => URLSearchParams} */

@@ -37,6 +37,7 @@ const FILES: &[(&str, &str, &str)] = &[
     built_in!("pages/incidents.js", SCRIPT),
     built_in!("pages/orders.js", SCRIPT),
     built_in!("pages/overview.js", SCRIPT),
+    built_in!("pages/repairs.js", SCRIPT),
     built_in!("pages/run.js", SCRIPT),
     built_in!("pages/runs.js", SCRIPT),
     built_in!("pages/schedules.js", SCRIPT),

@@ -67,6 +67,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [run-history](run-history.md) | Keeping and finding what each run did, at little cost |
 | [timeline-gaps](timeline-gaps.md) | Naming the steps that a replaced leader took out of a timeline |
 | [recalls](recalls.md) | Ending a killed run only once its calls are closed |
+| [repair](repair.md) | Pausing at a defect; retrying, settling and forking runs; checking a build against live runs |
 | [live-catalog](live-catalog.md) | Keeping workers' manifests in the layout, and which one is in force |
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
 | [worker-connections](worker-connections.md) | Where workers dial, and getting round dead and hung ones |

@@ -14,7 +14,9 @@ def check(app, build, services=SERVICES):
     """Its exit code, the reasons by the ids of the runs that do not fit, and its whole report."""
     worker = [*COMMANDS[app.language], "worker", "--longest-block", "15", *services]
     command = [BIN / "tidewater", "check", "--dir", app.cluster.folder, "--json", "--", *worker]
-    done = subprocess.run(command, env=app.environment | {"TIDEWATER_BUILD": build}, stdout=subprocess.PIPE, check=False)
+    done = subprocess.run(
+        command, env=app.environment | {"TIDEWATER_BUILD": build}, stdout=subprocess.PIPE, check=False
+    )
     report = json.loads(done.stdout)
     return done.returncode, {it["id"]: it["reason"] for it in report["misfits"]}, report
 

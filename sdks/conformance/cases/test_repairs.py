@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+
 from harness.outside import HANG_UP
 from harness.programs import ClientError
 from harness.scripts import SIGNAL, act, add, call, chain, charge, send, seq

@@ -432,7 +432,11 @@ export class Client {
   }
 
   /** Gives a stuck step an outcome, unless the step gets its own first. It needs the operator's token. */
-  async settle<Out>(workflow: Workflow<never, unknown>, settle: Settlement<Out>, options: RunOptions): Promise<Repaired> {
+  async settle<Out>(
+    workflow: Workflow<never, unknown>,
+    settle: Settlement<Out>,
+    options: RunOptions,
+  ): Promise<Repaired> {
     return this.#repair(workflow, { settle }, options);
   }
 

@@ -44,6 +44,7 @@ function settlementOf(settlement: Settlement): Json {
   const { step } = settlement;
   const name = typeof step === "object" ? step.name : step;
   if ("result" in settlement === "failure" in settlement) throw new TypeError("give either `result` or `failure`");
-  if ("failure" in settlement) return { step: name, failure: settlement.failure, in_doubt: settlement.inDoubt ?? false };
+  if ("failure" in settlement)
+    return { step: name, failure: settlement.failure, in_doubt: settlement.inDoubt ?? false };
   return { step: name, result: write(typeof step === "object" ? step.output : undefined, settlement.result) };
 }

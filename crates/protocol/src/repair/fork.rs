@@ -225,7 +225,9 @@ impl Planner<'_> {
         });
         let key = self.key_to_repeat(chain, &ran).filter(|_| !has_undone_step);
         let stands = |&&(position, step): &&(u32, &StepRecord)| {
-            let is_repeated_safely = position == chain.position && key.is_some();
+            // The outside knows a repeated call by its key, but a `record` that has committed would run twice.
+            let is_repeated_safely =
+                position == chain.position && key.is_some() && step.outcome != StepOutcome::Succeeded;
             step.outcome != StepOutcome::Failed && !self.is_undone(chain, position) && !is_repeated_safely
         };
         let reuse = match (result, ran.iter().find(stands)) {

@@ -12,6 +12,11 @@ pub fn start(application: Application, settings: Settings) -> Cluster {
     Cluster::start(blueprint(application, settings))
 }
 
+/// For the tests of what a step's defect says, and of what its run does about it.
+pub fn failing_on_defects() -> Settings {
+    Settings { fails_on_defects: true, ..Settings::default() }
+}
+
 pub fn blueprint(application: Application, settings: Settings) -> Blueprint {
     let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes: 3, beside: None };
     let services: Vec<_> = application.services().iter().map(plan).collect();

@@ -273,7 +273,7 @@ fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
             _ => Ok(Unwritable),
         }
     });
-    let mut cluster = stage::start(application, Settings::default());
+    let mut cluster = stage::start(application, stage::failing_on_defects());
     let mut fails_with = |id, words| {
         Role(TRY, id).start(&mut cluster, &());
         let failure = Role(TRY, id).result(&mut cluster).err().unwrap();

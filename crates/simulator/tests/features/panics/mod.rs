@@ -4,7 +4,7 @@ mod mine;
 mod minefield;
 mod shop;
 
-use tidewater_protocol::{Failure, Response, RunOrder, RunState, SECOND, Settings, Unavailable, Until};
+use tidewater_protocol::{Failure, Response, RunOrder, RunState, SECOND, Unavailable, Until};
 use tidewater_simulator::{Cluster, sweep};
 
 use self::{
@@ -20,7 +20,7 @@ const ORDER: Role<Mine<false>, Mine<false>> = Role(Mended::ORDER, "one");
 
 fn order_with(fuse: Fuse) -> (Cluster, Bank) {
     let bank = Bank::default();
-    let mut cluster = stage::start(Live::build(&bank), Settings::default());
+    let mut cluster = stage::start(Live::build(&bank), stage::failing_on_defects());
     ORDER.start(&mut cluster, &Mine(Fuse { run: ORDER.1.into(), role: "input".into(), ..fuse }));
     (cluster, bank)
 }
@@ -51,7 +51,8 @@ fn a_panic_anywhere_harms_only_its_own_run() {
 fn an_effect_whose_input_panics_fails_before_it_calls_and_the_run_is_undone() {
     // A workflow reads back what it writes, so only one of another build gets such an input as far as the effect.
     let bank = Bank::default();
-    let mut cluster = stage::start(Mended::without_payment().effect(&Live::CHARGE, bank.clone()), Settings::default());
+    let mut cluster =
+        stage::start(Mended::without_payment().effect(&Live::CHARGE, bank.clone()), stage::failing_on_defects());
     let place = "call's input: Deserialize".into();
     ORDER.start(&mut cluster, &Mine(Fuse { run: ORDER.1.into(), role: "input".into(), place, has_echo: false }));
     let failure = failure(&mut cluster).unwrap();
@@ -93,6 +94,23 @@ fn an_answer_that_cannot_be_recorded_is_never_taken_for_a_refusal() {
         let failure = failure(&mut cluster).unwrap();
         assert!(failure.is_defect() && failure.is_in_doubt(), "{failure:?}");
         assert!(failure.reason().contains("may have acted") && failure.reason().ends_with(place), "{failure}");
+        assert_eq!(bank.account(ORDER.1).calls, 1);
+    }
+}
+
+#[test]
+fn by_default_a_panic_in_a_step_pauses_its_run_until_that_is_mended_and_no_call_is_repeated() {
+    for place in ["step's input: handler", "answer: Deserialize", "answer: record"] {
+        let bank = Bank::default();
+        let mut cluster = stage::start(Live::build(&bank), Default::default());
+        let fuse = Fuse { run: ORDER.1.into(), role: "input".into(), place: place.into(), has_echo: false };
+        ORDER.start(&mut cluster, &Mine(fuse));
+        cluster.run_for(10 * SECOND);
+        let state = ORDER.describe(&mut cluster).state;
+        assert!(matches!(&state, RunState::Paused { why } if why.contains(place)), "{state:?}");
+
+        mend(&mut cluster, &bank);
+        assert_eq!(failure(&mut cluster), None, "{place}");
         assert_eq!(bank.account(ORDER.1).calls, 1);
     }
 }

@@ -152,11 +152,27 @@ impl<Input: Send> Outside<Input, i64> for Misfit {
 
 #[test]
 fn a_call_whose_input_the_worker_cannot_read_fails_with_no_doubt() {
-    let mut shop = Shop::with_workers(0);
+    let no_workers = WorkerPlan { count: 0, ..WorkerPlan::of(&["shop"]) };
+    let mut shop = Shop::set_up(crate::stage::failing_on_defects(), Conditions::default(), no_workers);
     shop.deploy(Application::new().effect(&Effect::new("shop", "charge", |_, _: bool, it: i64| Ok(it)), Misfit));
     shop.start_worker("other");
     let failure = shop.serve(order(Charge, 7)).unwrap_err();
     assert!(failure.is_defect() && !failure.is_in_doubt(), "{failure:?}");
+}
+
+#[test]
+fn a_call_whose_input_the_worker_cannot_read_waits_for_a_build_that_can() {
+    let mut shop = Shop::with_workers(0);
+    shop.deploy(Application::new().effect(&Effect::new("shop", "charge", |_, _: bool, it: i64| Ok(it)), Misfit));
+    shop.start_worker("other");
+    let run = shop.start(order(Charge, 7));
+    shop.run_for(5 * SECOND);
+    assert!(shop.why_paused(&run).contains("has a defect"));
+    let new = Application::new().effect(&CHARGE, shop.gateway.clone());
+    shop.deploy(new);
+    shop.start_worker("new");
+    assert_eq!(shop.end(&run), Ok(7));
+    assert_eq!(shop.gateway.0.lock().unwrap().charged.len(), 1);
 }
 
 #[test]

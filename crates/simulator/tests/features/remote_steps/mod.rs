@@ -199,6 +199,10 @@ impl Shop {
     }
 
     fn under(conditions: Conditions, workers: WorkerPlan) -> Shop {
+        Shop::set_up(Settings::default(), conditions, workers)
+    }
+
+    fn set_up(settings: Settings, conditions: Conditions, workers: WorkerPlan) -> Shop {
         let gateway = Gateway::default();
         let application = Application::new().workflow(&RUN, run).workflow(&DESK_RUN, run).handler(&NUMBER);
         let application = application.handler(&SERVE).handler(&ASSIST).handler(&LOOK_UP);
@@ -209,7 +213,7 @@ impl Shop {
             seed: 1,
             layout: Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap().into(),
             application: application.into(),
-            settings: Settings::default(),
+            settings,
             conditions,
             narration: narration(),
         };

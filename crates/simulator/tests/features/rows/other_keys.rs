@@ -198,7 +198,8 @@ fn a_key_that_is_too_long_for_a_row_fails_only_a_step_that_uses_one() {
     });
     let application =
         Application::new().workflow(&SEND, |flow, it| flow.call(&NOTE, &"é".repeat(1 << 20), &it).into_future());
-    let mut cluster = start(application.handler(&NOTE), 1);
+    let settings = stage::failing_on_defects();
+    let mut cluster = Cluster::start(Blueprint { settings, ..blueprint(application.handler(&NOTE), 1) });
     let (without, with) = (Role(SEND, "without"), Role(SEND, "with"));
     without.start(&mut cluster, &false);
     with.start(&mut cluster, &true);

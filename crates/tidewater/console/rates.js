@@ -2,7 +2,7 @@
 
 import { serviceOf, sum } from "./draw.js";
 import { isBuiltIn } from "./parts.js";
-import { SPAN_SECONDS, quantile } from "./traffic.js";
+import { SPAN_SECONDS, describeWait, quantile } from "./traffic.js";
 
 /** @import { Overview } from "./reports.js" */
 /** @import { Sample } from "./traffic.js" */
@@ -56,7 +56,8 @@ export class Rates {
       if (!growth) return [];
       const [{ counts, failed }, seconds] = [growth, at - from];
       const [p50, p99] = [0.5, 0.99].map((share) => quantile(counts, share, boundsMs));
-      return [{ from, at, rate: sum(counts) / seconds, failed: failed / seconds, p50, p99 }];
+      const waits = p50 && p99 ? { p50: describeWait(p50, boundsMs), p99: describeWait(p99, boundsMs) } : undefined;
+      return [{ from, at, rate: sum(counts) / seconds, failed: failed / seconds, p50, p99, waits }];
     });
     return { samples, current: samples.find((sample) => sample.at === now), now };
   }

@@ -29,7 +29,7 @@ export function draw(graph, services) {
   const heads = columns.map(([service, shards]) => head(service, shards, places.get(shards[0].shard), inRows));
   byId("recovery").replaceChildren(
     html("p", {}, summary(graph)),
-    canvas(width, inRows ? along : HEAD + BODY, "A recovery's dependency graph", edges, dots, heads),
+    canvas(width, inRows ? along : HEAD + BODY, "A recovery's dependency graph", arrowhead(), edges, dots, heads),
     legend({
       lost: "lost work",
       discarded: "discarded work",
@@ -37,7 +37,10 @@ export function draw(graph, services) {
       ...(graph.unknown?.length && { unknown: "went down too, so its counts and lines are not known" }),
       untouched: "untouched",
     }),
-    note("A line carries a result that was acted on, to the right unless it is dashed."),
+    note(
+      `An arrow carries a result that was acted on, ${inRows ? "downwards" : "to the right"} unless it is dashed. ` +
+        "A shard is cut at its last saved entry. What it did after that is lost, and what others did with that is discarded.",
+    ),
   );
 }
 
@@ -46,7 +49,10 @@ function summary({ shard, cut, took_ms, touched, untouched, unknown = [] }) {
   const back = took_ms === null ? "" : ` and served again after ${whole(took_ms)} ms`;
   const cost = `${count(total("actions_lost"), "action")} lost, ${whole(total("actions_discarded"))} discarded`;
   const spared = `${whole(untouched.length)} of ${count(untouched.length + unknown.length + touched.length, "shard")} untouched`;
-  return `${shard} was cut at entry ${whole(cut)}${back}: ${cost}, ${count(total("workflows_rewound"), "workflow")} rewound, ${spared}.`;
+  const rewound = total("workflows_rewound");
+  const known = `${unknown.length ? "at least " : ""}${count(rewound, "workflow")} rewound`;
+  const runs = unknown.length && !rewound ? "rewound workflows not known" : known;
+  return `${shard} was cut at entry ${whole(cut)}${back}: ${cost}, ${runs}, ${spared}.`;
 }
 
 function shardsOf({ touched, untouched, unknown = [] }) {
@@ -109,15 +115,24 @@ function dot({ shard, isUnknown, actions_lost = 0, actions_discarded = 0, workfl
   );
 }
 
+function arrowhead() {
+  const size = { markerWidth: 10, markerHeight: 10, markerUnits: "userSpaceOnUse", refX: 9, refY: 5 };
+  return svg("marker", { id: "arrowhead", orient: "auto", ...size }, svg("path", { d: "M0,0 L10,5 L0,10 z" }));
+}
+
 function edge({ from, to, actions }, places, heaviest, inRows) {
   const [start, end] = [places.get(from), places.get(to)];
   // A line that skips columns bows, so that it does not seem to join the dots in its way.
   const bow = Math.abs(start.column - end.column) > 1 ? 30 : 0;
   const handle = ({ x, y }) => (inRows ? `${x + bow},${(start.y + end.y) / 2}` : `${(start.x + end.x) / 2},${y + bow}`);
-  const d = `M${start.x},${start.y} C${handle(start)} ${handle(end)} ${end.x},${end.y}`;
+  // It stops short of the dot, which would hide its head.
+  const short = (Math.max(end.r, 6.5) + 1) * (Math.sign(end.column - start.column) || 1);
+  const tip = inRows ? `${end.x},${end.y - short}` : `${end.x - short},${end.y}`;
+  const d = `M${start.x},${start.y} C${handle(start)} ${handle(end)} ${tip}`;
   const attributes = {
     class: `edge ${end.column < start.column ? "leftward" : ""}`,
     d,
+    "marker-end": "url(#arrowhead)",
     "stroke-width": 0.9 + (4 * actions) / heaviest,
     "data-from": from,
     "data-to": to,

@@ -128,6 +128,8 @@ export interface Incident {
   summary: string;
   impact: "ongoing" | "outage" | "rollback" | "harmless";
   calls_at_risk?: string[];
+  losses_unknown?: boolean;
+  failed_runs?: { workflow: string; id: string }[];
   began_unix_micros: number;
   whole_unix_micros: number | null;
   rollbacks: { shard: string; incarnation: number }[];

@@ -6,13 +6,13 @@ import { duration, perSecond } from "./parts.js";
 export const SPAN_SECONDS = 60;
 
 export function showTraffic(workflow, { samples, current, now }) {
-  const { rate, p50, p99 } = current ?? {};
+  const { rate, waits } = current ?? {};
   byId("rate-now").textContent = current
     ? `${perSecond(rate)} ends a second, of ${workflow}`
     : samples.length
       ? `not known, of ${workflow}`
       : "measuring…";
-  byId("latency-now").textContent = p50 ? `p50 ${duration(p50)}, p99 ${duration(p99)}` : current ? "no runs" : "";
+  byId("latency-now").textContent = waits ? `p50 ${waits.p50}, p99 ${waits.p99}` : current ? "no runs" : "";
   plot(
     "rate",
     { sea: "rate", failed: "failed" },
@@ -33,6 +33,14 @@ export function quantile(buckets, share, boundsMs) {
   }
 }
 
+/** Past a second the buckets are so wide that only their bounds are worth telling. */
+export function describeWait(ms, boundsMs) {
+  const above = boundsMs.findIndex((bound) => bound >= ms);
+  if (ms <= 1000) return duration(ms);
+  if (ms >= boundsMs.at(-1)) return `about ${duration(ms)} or more`;
+  return `${duration(boundsMs[above - 1])} to ${duration(boundsMs[above])}`;
+}
+
 function plot(id, fields, words, now, samples) {
   const [width, height, left, top, bottom] = [byId(id).clientWidth, 112, 46, 6, 96];
   const levels = ticks(
@@ -41,9 +49,10 @@ function plot(id, fields, words, now, samples) {
   );
   const x = (at) => width - Math.min(1, (now - at) / SPAN_SECONDS) * (width - left);
   const y = (value) => bottom - (value / levels.at(-1)) * (bottom - top);
+  const notation = levels.at(-1) < 100_000 ? "standard" : "compact";
   const grid = levels.map((level) => [
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
-    svg("text", { x: left - 6, y: y(level) + 4, "text-anchor": "end" }, level.toLocaleString("en")),
+    svg("text", { x: left - 6, y: y(level) + 4, "text-anchor": "end" }, level.toLocaleString("en", { notation })),
   ]);
   const lines = Object.entries(fields).map(([kind, field]) => {
     const known = samples.filter((it) => it[field] !== undefined);

@@ -86,6 +86,8 @@ pub struct CallAttempts {
 }
 
 impl CallAttempts {
+    /// The last error of a call that this leader has inherited, and has had no trouble of its own with.
+    pub(crate) const LOST: &str = "the outcome of an earlier attempt was lost in a failover, a rollback or a restore";
     /// Stands for the last error of a step whose outcome is an operator's. The real one may follow.
     pub(super) const SETTLED: &str = "\0settled\0";
 

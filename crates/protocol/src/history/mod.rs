@@ -24,3 +24,6 @@ pub use tidewater_sdk::{
 
 /// Longer than any failover, and than the wait for a silent leader's word on a call.
 pub(crate) const STUCK_AFTER: crate::Micros = 10 * crate::SECOND;
+
+/// The name and the value that a home gives a run whose at-most-once call has failed after its shard lost a leader.
+pub const FAILED_CALL_LABEL: (&str, &str) = ("failover", "failed-call");

@@ -2,20 +2,35 @@
 
 import { html, note, serviceOf, whole } from "../draw.js";
 import { Feed, guarded, live } from "../feed.js";
-import { badge, date, lines, link, section, table } from "../parts.js";
+import { badge, date, lines, link, runLink, section, table } from "../parts.js";
 import { draw as drawRecovery } from "../recovery.js";
 
 /** @import { Page } from "../app.js" */
 /** @import { Tone } from "../parts.js" */
 /** @import { Graph, Incident } from "../reports.js" */
 
+const MOST_RUNS = 5;
+
 /** @type {Record<Incident["impact"], Tone>} */
 const TONES = { ongoing: "bad", outage: "warn", rollback: "busy", harmless: "plain" };
 
 /** @type {(incident: Incident) => HTMLElement[]} */
-const impactOf = ({ impact, calls_at_risk = [] }) => [
-  badge(impact === "harmless" ? "no rollback" : impact, TONES[impact]),
+const impactOf = ({ impact, losses_unknown, calls_at_risk = [] }) => [
+  ...(impact !== "harmless" || !losses_unknown
+    ? [badge(impact === "harmless" ? "no rollback" : impact, TONES[impact])]
+    : []),
+  ...(losses_unknown ? [badge("losses not known", "warn")] : []),
   ...(calls_at_risk.length ? [badge("calls at risk", "warn")] : []),
+];
+
+/** @type {(incident: Incident) => import("../draw.js").Children} */
+const accountOf = ({ summary, failed_runs = [] }) => [
+  summary,
+  failed_runs.length > 0 &&
+    lines([
+      ...failed_runs.slice(0, MOST_RUNS).map(runLink),
+      link("All runs with such a call", "runs", { state: "any", label: "failover:failed-call" }),
+    ]),
 ];
 
 /** @type {(signal: AbortSignal) => Feed<{ incidents: Incident[] }>} */
@@ -32,7 +47,7 @@ export const incidentsTable = (incidents) =>
     {
       Began: (it) => date(it.began_unix_micros),
       Impact: (it) => lines(impactOf(it)),
-      "What happened": (it) => it.summary,
+      "What happened": accountOf,
       "Whole again": (it) => date(it.whole_unix_micros),
       Graphs: (it) => lines(it.rollbacks.map(recoveryLink)),
     },

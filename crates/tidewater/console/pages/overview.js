@@ -2,7 +2,7 @@
 
 import { html, sum, whole } from "../draw.js";
 import { Feed, guarded, live } from "../feed.js";
-import { badge, duration, isBuiltIn, link, listed, perSecond, runLink, section, table, verbatim } from "../parts.js";
+import { badge, isBuiltIn, link, listed, perSecond, runLink, section, table, verbatim } from "../parts.js";
 import { showStages, showTraffic } from "../traffic.js";
 import { incidentsFeed, incidentsTable } from "./incidents.js";
 
@@ -87,8 +87,8 @@ function workflows(trouble, rates) {
       Workflow: ({ workflow }) => link(workflow, "runs", { workflow }),
       "Ends a second": ({ workflow, sample }) =>
         sample ? link(perSecond(sample.rate), "overview", { workflow }) : "…",
-      "Wait, p50": ({ sample }) => (sample?.p50 ? duration(sample.p50) : "–"),
-      "Wait, p99": ({ sample }) => (sample?.p99 ? duration(sample.p99) : "–"),
+      "Wait, p50": ({ sample }) => sample?.waits?.p50 ?? "–",
+      "Wait, p99": ({ sample }) => sample?.waits?.p99 ?? "–",
       Running: inState("running"),
       Sleeping: inState("sleeping"),
       "Being stopped": beingStopped,

@@ -49,7 +49,12 @@ export const REPAIRS = [
       return [
         html("label", {}, "Step", html("select", { name: "step" }, distinct)),
         html("label", {}, "It ends with", html("select", { name: "outcome" }, choices)),
-        html("label", {}, "The reason, or the result as JSON", html("textarea", { name: "value", rows: 4, required: "" })),
+        html(
+          "label",
+          {},
+          "The reason, or the result as JSON",
+          html("textarea", { name: "value", rows: 4, required: "" }),
+        ),
       ];
     },
     body(fields) {
@@ -109,7 +114,9 @@ export const repairOne = (repair, run) => ({
  * @returns {HTMLElement[]}
  */
 export function bulkButtons(query, shown, outcome, refresh) {
-  const filters = [...query].filter(([name, value]) => !["from", "limit"].includes(name) && `${name}=${value}` !== "state=any");
+  const filters = [...query].filter(
+    ([name, value]) => !["from", "limit"].includes(name) && `${name}=${value}` !== "state=any",
+  );
   const words = filters.map(([name, value]) => `${name} ${value}`).join(", ");
   return REPAIRS.map((repair) => {
     /** @type {Order} */

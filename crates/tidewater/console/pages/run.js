@@ -55,7 +55,9 @@ export function runPage({ query, signal }) {
       html("div", { class: "buttons" }, statusOf(run), orderButtons(run, outcome, feed)),
       facts(run),
     ),
-    run.history ? history(run.history, toValues) : section("steps", "Steps", note(`It has no history: ${run.no_history}.`)),
+    run.history
+      ? history(run.history, toValues)
+      : section("steps", "Steps", note(`It has no history: ${run.no_history}.`)),
   ];
   return { title, parts: [outcome, live(feed, signal, render), timeline(path, signal)] };
 }
@@ -67,8 +69,7 @@ function facts(run) {
   const all = {
     Workflow: link(run.workflow, "runs", { workflow: run.workflow }),
     Why: run.reason && verbatim(run.reason),
-    "Held up at":
-      (run.stuck || run.state === "paused") && run.stuck_steps?.map((step) => step.name).join(", "),
+    "Held up at": (run.stuck || run.state === "paused") && run.stuck_steps?.map((step) => step.name).join(", "),
     "Waiting for": waitsOf(run),
     Started: date(run.started_unix_micros),
     Ended: [date(run.ended_unix_micros), took && `, after ${took}`],
@@ -122,7 +123,12 @@ function history({ input, output, steps, events, no_values }, toValues) {
     output !== undefined && section("output", "Output", json(output)),
   ];
   return [
-    section("steps", "Steps", stepRows, no_values ? note(`No values are shown: ${no_values}.`) : html("p", {}, toValues)),
+    section(
+      "steps",
+      "Steps",
+      stepRows,
+      no_values ? note(`No values are shown: ${no_values}.`) : html("p", {}, toValues),
+    ),
     events.length > 0 && section("events", "Events", eventRows),
     html("div", { class: "pair" }, values),
   ];

@@ -23,7 +23,7 @@ pub use super::operator::{
     trouble::{CallCounts, FailingEffect, TroubleReport, TroubledRunReport},
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
-        incidents::{Impact, IncidentReport, IncidentsReport, RollbackReport},
+        incidents::{FailedRun, Impact, IncidentReport, IncidentsReport, RollbackReport},
         stages::{CourseReport, StageReport, StagesReport},
         timeline::{ActionReport, TimelineReport, UntimedStep},
     },

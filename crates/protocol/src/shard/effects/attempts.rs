@@ -24,7 +24,7 @@ const SLOW: Micros = 3 * SECOND;
 const WARNING_INTERVAL: Micros = 5 * SECOND;
 const ERROR_SHOWN_FOR: Micros = 60 * SECOND;
 
-const LOST: &str = "the outcome of an earlier attempt was lost in a failover, a rollback or a restore";
+const LOST: &str = CallAttempts::LOST;
 
 /// Of one effect, since this leader began.
 #[derive(Default)]

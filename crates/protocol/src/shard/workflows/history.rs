@@ -4,7 +4,9 @@ use super::{Run, Workflows, journal};
 use crate::{
     RunId,
     application::shorten,
-    history::{Line, Rollback, RunEvent, RunHistory, Summary, TEXT_BYTES, append_lines_of},
+    history::{
+        CallAttempts, FAILED_CALL_LABEL, Line, Rollback, RunEvent, RunHistory, Summary, TEXT_BYTES, append_lines_of,
+    },
     state_machine::{Head, Origin, Write},
 };
 
@@ -14,6 +16,16 @@ impl Workflows {
         let Run { progress, summary, .. } = self.live.get_mut(&id).expect("the run is live");
         let Some(labels) = progress.phase.execution().and_then(|execution| execution.take_labels()) else { return };
         for (name, value) in labels.iter().filter(|(name, value)| summary.set_label(name, value)) {
+            Line::Label(name, value).append_to(&mut self.history_lines);
+        }
+    }
+
+    /// Labels the run if the call at this position was under way in a failover, so that an incident can name it.
+    pub(super) fn note_failed_call(&mut self, id: RunId, position: u32, calls: &[CallAttempts]) {
+        let is_it =
+            |call: &CallAttempts| call.position == position && call.last_error.as_deref() == Some(CallAttempts::LOST);
+        let (name, value) = FAILED_CALL_LABEL;
+        if calls.iter().any(is_it) && self.run(id).summary.set_label(name, value) {
             Line::Label(name, value).append_to(&mut self.history_lines);
         }
     }

@@ -118,6 +118,11 @@ impl Workflows {
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         if let Some(kin) = trail.kin.take() {
+            if result.outcome.is_err()
+                && context.catalog.kind_of(result.last) == Some(crate::catalog::StepKind::AtMostOnce)
+            {
+                self.note_failed_call(trail.run, trail.position + result.succeeded, &kin.calls);
+            }
             kin.calls.into_iter().for_each(|call| Line::Attempts(call).append_to(&mut self.history_lines));
         }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(trail) };

@@ -14,6 +14,8 @@ use super::OperatorWith;
 use crate::http::Problem;
 
 const COUNTS_ARRIVE_IN: Micros = 2 * SECOND;
+/// Stands for the length of an outage that no replica has timed.
+const UNTIMED_OUTAGE: Micros = 30 * SECOND;
 
 /// `GET /v1/recoveries/graph?shard=NAME&incarnation=N&format=dot`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,11 +98,13 @@ impl GraphReport {
     fn new(layout: &Layout, recovery: &Recovery, all: &[Recovery]) -> GraphReport {
         let name = |shard| layout.shard(shard).name.clone();
         let is_near = |other: &Recovery| {
-            other.ended.zip(recovery.ended).is_some_and(|(its, own)| its.abs_diff(own) < COUNTS_ARRIVE_IN)
+            let outage = other.took.zip(recovery.took).map_or(UNTIMED_OUTAGE, |(its, own)| its.max(own));
+            other.ended.zip(recovery.ended).is_some_and(|(its, own)| its.abs_diff(own) < outage + COUNTS_ARRIVE_IN)
         };
         let has_lost_counts = |shard| {
             recovery.dependencies.iter().any(|&(from, ..)| from == shard)
-                || all.iter().any(|other| other.shard == shard && other.actions_lost > 0 && is_near(other))
+                // Nobody else can have seen what a home lost, so its own recovery may show no loss.
+                || (shard != ShardId::COORDINATOR && all.iter().any(|other| other.shard == shard && is_near(other)))
         };
         let (mut touched, mut unknown, mut untouched) = (vec![], vec![], vec![]);
         for shard in layout.shard_ids() {
@@ -196,5 +200,8 @@ mod tests {
         let graph = GraphReport::new(&layout, &shown, &[loss_on(beside, SECOND), loss_on(later, 60 * SECOND)]);
         assert_eq!(graph.unknown, ["shop/1", "shop/3"]);
         assert_eq!(graph.untouched, ["shop/4"]);
+
+        let unseen = Recovery { actions_lost: 0, ..loss_on(beside, SECOND) };
+        assert_eq!(GraphReport::new(&layout, &shown, &[unseen]).unknown, ["shop/1", "shop/3"]);
     }
 }

@@ -1,17 +1,27 @@
 //! `GET /v1/incidents`: one plain line for each span in which the cluster was not whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Absence, AbsenceCause, Catalog, Incident, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest, Stall,
+    history::FAILED_CALL_LABEL,
 };
 
 use super::Operator;
-use crate::{ClientError, cluster::Topology, http::Problem};
+use crate::{
+    ClientError, RunFilter,
+    cluster::Topology,
+    http::{Problem, reports::WorkflowReport},
+};
 
 const MOST_NAMED: usize = 6;
+const MOST_RUNS: u16 = 1_000;
+const SEARCH_TIME: Duration = Duration::from_millis(500);
 
 /// `GET /v1/incidents`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +40,9 @@ pub struct IncidentReport {
     /// The shards with effects that lost a leader unannounced. The steps of calls that were under way there may have failed.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub calls_at_risk: BTreeSet<String>,
+    /// Runs whose at-most-once calls were under way there, and did fail. The label `failover:failed-call` finds all such runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_runs: Vec<FailedRun>,
     /// Those with a node that was away, or that took unsaved work with it.
     pub machines: BTreeSet<String>,
     /// When the first of them was last known to be well.
@@ -40,6 +53,18 @@ pub struct IncidentReport {
     pub outage_ms: Option<u64>,
     /// The recoveries that lost unsaved work.
     pub rollbacks: Vec<RollbackReport>,
+    /// Several machines crashed, so work may have been lost that no survivor had seen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub losses_unknown: bool,
+}
+
+/// A run that an incident has cost a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedRun {
+    /// Its service and name, such as `orders/place`.
+    pub workflow: String,
+    /// The id that it was started under.
+    pub id: String,
 }
 
 /// What an incident meant for the application.
@@ -79,8 +104,35 @@ pub(super) async fn incidents(Operator(client): Operator) -> Result<Json<Inciden
     client.node().catch_up().await.map_err(ClientError::from)?;
     let (shape, catalog) = (client.node().shape(), client.node().catalog());
     let has_calls = |service: &str| !catalog.names_in(service, Catalog::is_effect).is_empty();
-    let incidents = incidents.iter().map(|incident| IncidentReport::new(incident, &shape, has_calls)).collect();
+    let mut incidents: Vec<_> =
+        incidents.iter().map(|incident| IncidentReport::new(incident, &shape, has_calls)).collect();
+    if incidents.iter().any(|it| !it.calls_at_risk.is_empty()) {
+        let labels = vec![(FAILED_CALL_LABEL.0.into(), FAILED_CALL_LABEL.1.into())];
+        let filter = RunFilter { labels, limit: Some(MOST_RUNS), ..RunFilter::default() };
+        // The incidents are wanted most while some home does not answer.
+        if let Ok(Ok(found)) = tokio::time::timeout(SEARCH_TIME, client.runs(&filter)).await {
+            name_failed_runs(&mut incidents, found.workflows);
+        }
+    }
     Ok(Json(IncidentsReport { incidents }))
+}
+
+/// A run that has lived through several incidents is counted in none.
+fn name_failed_runs(incidents: &mut [IncidentReport], runs: Vec<WorkflowReport>) {
+    for WorkflowReport { workflow, id, started_unix_micros: started, ended_unix_micros: ended, .. } in runs {
+        let mut lived_through = incidents.iter_mut().filter(|it| {
+            !it.calls_at_risk.is_empty()
+                && ended.is_none_or(|ended| ended >= it.began_unix_micros)
+                && it.whole_unix_micros.is_none_or(|whole| started <= Some(whole))
+        });
+        if let (Some(incident), None) = (lived_through.next(), lived_through.next()) {
+            incident.failed_runs.push(FailedRun { workflow, id });
+        }
+    }
+    for incident in incidents.iter_mut().filter(|it| !it.failed_runs.is_empty()) {
+        let runs = count(incident.failed_runs.len() as u64, "run");
+        incident.summary += &format!(" At least {runs} had such a call fail.");
+    }
 }
 
 impl IncidentReport {
@@ -118,8 +170,13 @@ impl IncidentReport {
                 list(calls_at_risk.iter().cloned().collect())
             )
         });
-        let sentences =
-            causes.into_iter().chain(describe_outage(stalls)).chain(risk).chain([describe_loss(&rollbacks), ending]);
+        let crashed = absences.iter().filter(|it| it.cause == AbsenceCause::Crash).map(|it| it.node).collect();
+        let losses_unknown = rollbacks.is_empty() && machines_of(&crashed, shape).len() > 1;
+        let loss = match losses_unknown {
+            true => "Losses are not known, since the nodes that could have seen them went down too.".into(),
+            false => describe_loss(&rollbacks),
+        };
+        let sentences = causes.into_iter().chain(describe_outage(stalls)).chain(risk).chain([loss, ending]);
         let impact = match whole {
             None => Impact::Ongoing,
             _ if stalls.iter().any(|it| it.is_outage() || it.took.is_none()) => Impact::Outage,
@@ -130,11 +187,13 @@ impl IncidentReport {
             summary: Vec::from_iter(sentences).join(" "),
             impact,
             calls_at_risk,
+            failed_runs: vec![],
             machines: machines_of(&nodes, shape),
             began_unix_micros: *began,
             whole_unix_micros: *whole,
             outage_ms: stalls.iter().filter_map(|it| it.took).max().map(|took| took / MILLISECOND),
             rollbacks,
+            losses_unknown,
         }
     }
 }
@@ -301,6 +360,7 @@ mod tests {
         assert!(
             summary.starts_with("a, b and c went down, and were back after 39 s. 1 shard did not serve meanwhile.")
         );
+        assert!(summary.contains("Losses are not known") && !summary.contains("No rollback"));
         assert_eq!(impact, Impact::Outage);
     }
 

@@ -52,6 +52,7 @@ would have to pass through the catalog without taking force, and a fault there c
 
 `GeneratedRepairs` has defects, unclear calls, races, children, two builds, and an operator who retries, settles, kills and forks at random.
 It found that a fork ran an idempotent step's `record` twice, if a later step of the same chain had failed. Such a fork now needs `--from-step`.
+It also found that the replay of a killed run could stop early and unnoticed, so that the plan lacked steps. A plan's steps must now be the history's.
 
 ## What is left
 

@@ -84,6 +84,11 @@ impl RunJournal {
         if let Some(why) = &reread.misfit {
             return Err(format!("this build does not fit what it did, so put the change behind a patch: {why}"));
         }
+        // A step that the plan did not know of would run again.
+        let asked = reread.chains.iter().flat_map(|chain| &chain.command.hops).map(|hop| hop.handler);
+        if !asked.eq(steps.iter().map(|step| step.handler)) {
+            return Err("this build does not ask for the steps that its history has".into());
+        }
         let planner = Planner { reread: &reread, steps: &steps, request, original: last.original, build };
         planner.check_request()?;
         let (start, earlier) = (self.start(), reread.repairs().and_then(|repairs| repairs.fork.as_ref()));

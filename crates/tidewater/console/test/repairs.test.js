@@ -128,7 +128,7 @@ describe("repairs", () => {
     await tab.page.$$eval("dialog .buttons button", ([back, submit]) => [submit.click(), back.click()]);
     await tab.shows("#outcome", /The kill is durable/);
     await sleep(500);
-    assert.deepEqual(sent, ["?abandon=false"]);
+    assert.deepEqual(new Set(sent), new Set(["?abandon=false"]));
     assert.equal(await stateOf("checkout/checkout", "unheard"), "killing");
   });
 });

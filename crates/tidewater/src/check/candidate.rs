@@ -115,7 +115,10 @@ fn launch(command: &[OsString]) -> io::Result<(Process, mpsc::Receiver<(Link, Ma
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let (address, mut access) = (listener.local_addr()?.to_string(), tempfile::NamedTempFile::new()?);
     let token = format!("{:016x}", getrandom::u64().map_err(|why| io::Error::other(why.to_string()))?);
-    let listed = serde_json::json!({"ingress": [], "token": "", "worker_addresses": [address], "worker_token": token});
+    // A worker reads from the ingress's scheme whether to use TLS.
+    let ingress = format!("http://{address}");
+    let listed =
+        serde_json::json!({"ingress": [ingress], "token": "", "worker_addresses": [address], "worker_token": token});
     access.write_all(listed.to_string().as_bytes())?;
     let mut worker = Command::new(&command[0]);
     worker.args(&command[1..]).envs([CHECK_VARIABLE, "TIDEWATER_CLUSTER"].map(|name| (name, access.path())));

@@ -172,7 +172,7 @@ impl Progress {
             let patches = running.execution.take_fresh_patches();
             patches.into_iter().for_each(|patch| parts.write(&Write::Occurred(Box::new(patch))));
             step_digest = running.step_digest;
-        } else {
+        } else if self.phase.killing().is_none() {
             step_digest.lines_not_run += 1;
         }
         let before = std::mem::replace(&mut self.journaled_digest, step_digest);

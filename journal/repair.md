@@ -30,6 +30,9 @@ for killing its process still fails, since each further try costs a process.
 **A settlement is journaled at the home, and the step's shard decides.** The step may be ending by itself just then. Its deduplication record
 already picks one result for each step, so the settlement travels as one more try, and the operator is told if the step's own result has won.
 
+Between two tries of a plain step there is no step to settle. The settlement is then journaled under the call's idempotency key, which each try hands to the next.
+Matching by step and input would have caught a later call that only looks the same.
+
 **A fork runs the code again and looks its chains up**, by their steps, keys and input. Replaying a prefix, as the peers do, was tried on paper and
 dropped: the prefix has steps that were undone since, timers that would fire at once and so lose every race, and permits that are long released.
 
@@ -56,5 +59,5 @@ It also found that the replay of a killed run could stop early and unnoticed, so
 
 ## What is left
 
-- A plain step that is retried after its exceptions sits in a timer. It goes on after a deploy, but cannot be settled.
+- A plain step that is retried after its exceptions sits in a timer, so a listing does not show it as stuck, and `retry` does not wake it.
 - A run that has continued, or was restored from a backup, cannot be forked.

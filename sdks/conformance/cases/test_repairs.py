@@ -87,6 +87,19 @@ def test_a_settled_call_hands_its_result_down_its_chain_and_its_late_answer_chan
     assert (run.output(), app.receipt(key), len(app.outside.requests("charge", key))) == ([5, "go"], None, 1)
 
 
+def test_a_plain_step_that_is_retried_without_end_is_settled_between_two_tries(app, key):
+    app.outside.answer("post", key, "broken")
+    run = app.start(seq(["function", "post", key, 5], SIGNAL))
+    app.outside.wait_for("post", key, 3)
+    name = run.shown()["history"]["steps"][0]["name"]
+    run.repair("settle", {"step": name, "result": "by hand"})
+    app.cluster.crash()
+    run.waiting_for()
+    run.repair("settle", {"step": name, "result": "by hand"})
+    run.signal("go")
+    assert run.output() == ["by hand", "go"]
+
+
 def test_a_fork_keeps_what_stands_and_does_again_what_was_undone(app, key, other):
     app.outside.approve(key)
     app.outside.answer("ask", other, "declined", 7)

@@ -169,21 +169,33 @@ impl Planner<'_> {
         let mut chains = vec![];
         for chain in &own {
             let inherited = self.reread.repairs().and_then(|repairs| repairs.earlier_chain_at(chain.position));
-            match inherited.filter(|it| !matches!(it.reuse, Reuse::RunAgain(_))) {
+            match inherited.filter(|it| !matches!(it.reuse, Reuse::RunAgain)) {
                 // The run was a fork itself, and never sent this chain.
                 Some(earlier) if chain.result.is_none() => chains.push(earlier.clone()),
                 _ => {
                     let mut earlier = self.earlier_chain(chain, last_failure.copied())?;
+                    let settled = self.reread.repairs().and_then(|it| it.settlement_at(last_step_of(chain)));
+                    let was_sent = match inherited.map(|it| &it.reuse) {
+                        Some(Reuse::Result(_)) => false,
+                        _ => !settled.is_some_and(|it| it.is_for_chain),
+                    };
+                    match inherited {
+                        _ if was_sent => {}
+                        Some(inherited) => earlier.key.clone_from(&inherited.key),
+                        // It was held for resembling another chain, and must be held again.
+                        None if matches!(earlier.reuse, Reuse::RunAgain) => continue,
+                        None => {}
+                    }
                     if let Some(inherited) = inherited.filter(|it| !it.unrepeatable.is_empty()) {
                         earlier.unrepeatable.clone_from(&inherited.unrepeatable);
-                        if matches!(earlier.reuse, Reuse::RunAgain(_)) {
+                        if matches!(earlier.reuse, Reuse::RunAgain) {
                             earlier.reuse = Reuse::Hold;
                         }
                     }
                     // Of the tries of one call, the last has the key that counts.
-                    if matches!(earlier.reuse, Reuse::RunAgain(Some(_))) {
+                    if matches!(earlier.reuse, Reuse::RunAgain) && earlier.key.is_some() {
                         chains.retain(|it: &EarlierChain| {
-                            !matches!(it.reuse, Reuse::RunAgain(_))
+                            !matches!(it.reuse, Reuse::RunAgain)
                                 || (it.digest, &it.input) != (earlier.digest, &earlier.input)
                         });
                     }
@@ -230,9 +242,9 @@ impl Planner<'_> {
         });
         let key = self.key_to_repeat(chain, &ran).filter(|_| !has_undone_step);
         let stands = |&&(position, step): &&(u32, &StepRecord)| {
-            // The outside knows a repeated call by its key, but a `record` that has committed would run twice.
-            let is_repeated_safely =
-                position == chain.position && key.is_some() && step.outcome != StepOutcome::Succeeded;
+            // The outside knows a repeated call by its key. But `record` would run twice if it has committed, as an abandoned one may.
+            let is_unrecorded = step.outcome != StepOutcome::Succeeded && chain.result.is_some();
+            let is_repeated_safely = position == chain.position && key.is_some() && is_unrecorded;
             step.outcome != StepOutcome::Failed && !self.is_undone(chain, position) && !is_repeated_safely
         };
         let reuse = match (result, ran.iter().find(stands)) {
@@ -246,13 +258,14 @@ impl Planner<'_> {
                     chain.position
                 ));
             }
-            _ => Reuse::RunAgain(key),
+            _ => Reuse::RunAgain,
         };
         Ok(EarlierChain {
             digest: digest_of(&chain.command),
             input: chain.command.value().0,
             steps,
             unrepeatable,
+            key,
             reuse,
         })
     }
@@ -276,6 +289,10 @@ impl Planner<'_> {
             }),
         }
     }
+}
+
+fn last_step_of(chain: &AskedChain) -> u32 {
+    chain.position + chain.command.hops.len() as u32 - 1
 }
 
 /// Whether two chains are tries of the same work.

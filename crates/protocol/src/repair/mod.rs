@@ -10,6 +10,7 @@
 
 mod fork;
 mod trial;
+mod tries;
 mod values;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     fork::{ForkPlan, ForkRequest},
     trial::{Trial, WorkerTrial},
+    tries::RefusedTry,
     values::StepValues,
 };
 use crate::{

@@ -54,7 +54,7 @@ pub use holders::{Holder, is_holder_row};
 pub use kill::{Address, Kill};
 pub use low_watermarks::LowWatermarks;
 pub use record::{Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write};
-pub use repair::{EarlierChain, Fork, ForkOrigin, KEPT_JOURNAL_BYTES, LastLine, Repair, Reuse, Settlement};
+pub use repair::{EarlierChain, Fork, ForkOrigin, KEPT_JOURNAL_BYTES, LastLine, NextTry, Repair, Reuse, Settlement};
 pub(crate) use repeated_input::find_input;
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
 pub use run_index::{Candidates, INDEX, IndexFacts, each_index_row};

@@ -25,6 +25,16 @@ pub struct Settlement {
     pub outcome: Outcome,
     /// It is for the last step of a chain that a fork holds back, and stands for all of that chain.
     pub is_for_chain: bool,
+    /// The step has been refused, and the outcome is for its later tries.
+    pub next_try: Option<NextTry>,
+}
+
+/// The tries of one idempotent call, which are steps of their own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NextTry {
+    pub key: CallKey,
+    /// The tries before this position had ended when the operator spoke.
+    pub from: u32,
 }
 
 /// What the journal of an ended run lacks.
@@ -74,6 +84,8 @@ pub struct EarlierChain {
     pub steps: Vec<HandlerId>,
     /// Those among them that must never run again: at-most-once calls, and children, which may have made such calls.
     pub unrepeatable: Vec<HandlerId>,
+    /// The idempotency key of its first call, if that may have acted or was refused for now.
+    pub key: Option<CallKey>,
     pub reuse: Reuse,
 }
 
@@ -81,8 +93,7 @@ pub struct EarlierChain {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reuse {
     Result(ChainResult),
-    /// With the idempotency key of a call whose outcome is in doubt.
-    RunAgain(Option<CallKey>),
+    RunAgain,
     /// It cannot run again and has no result to give, so it waits to be settled.
     Hold,
 }

@@ -54,11 +54,16 @@ fn subject(handler: HandlerId, step: Option<StepId>, transcript: &Transcript) ->
     (handler, step.ok_or(&transcript.input))
 }
 
-/// Whether an operator has given this outcome to a step at this position.
+/// Whether an operator has given this outcome to a step at this position, or to the tries that follow an earlier one.
 fn is_settlement(step: Option<StepId>, logged: &Transcript, evidence: &Evidence) -> bool {
-    let order = step.map(|step| RunOrder::Settle { position: step.position, outcome: logged.outcome.clone() });
-    let gives_it = |request: &Request| matches!(request, Request::Shard(_, it) if it.run_order() == order.as_ref());
-    order.is_some() && logged.uses.is_empty() && evidence.exchanges.iter().any(|it| gives_it(it.request))
+    let Some(step) = step else { return false };
+    let gives_it = |request: &Request| {
+        let Request::Shard(_, request) = request else { return false };
+        let Some(RunOrder::Settle { position, outcome, next_try }) = request.run_order() else { return false };
+        *outcome == logged.outcome
+            && if next_try.is_some() { *position < step.position } else { *position == step.position }
+    };
+    logged.uses.is_empty() && evidence.exchanges.iter().any(|it| gives_it(it.request))
 }
 
 /// A leader fails some steps without a worker, and rewords some failures.

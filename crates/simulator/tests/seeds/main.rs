@@ -143,7 +143,12 @@ fn a_seed_gives_the_same_run_every_time() {
 fn runs_that_are_retried_settled_and_forked_keep_every_promise() {
     let Some(coverage) = sweep::<GeneratedRepairs>(0..60) else { return };
     let repairs = ["step settled", "step reused", "run forked", "fork forked", "fork refused", "fork succeeded"];
-    for rare in repairs.into_iter().chain(["has a defect", "no result of it stands", "another key or input"]) {
+    for rare in repairs.into_iter().chain([
+        "next try settled",
+        "has a defect",
+        "no result of it stands",
+        "another key or input",
+    ]) {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
 }

@@ -23,6 +23,15 @@ import { address, button, go, pathOf } from "../parts.js";
 const field = (words, name, attributes = {}) =>
   html("label", {}, words, html("input", { name, autocomplete: "off", ...attributes }));
 
+/**
+ * A last step that has failed may be waiting for its next try.
+ * @type {(run: Run) => { position: number, name: string }[]}
+ */
+function troubledSteps({ stuck_steps, state, history }) {
+  const [last, position] = [history?.steps.at(-1), (history?.steps.length ?? 0) - 1];
+  return stuck_steps ?? (state === "running" && last?.outcome === "failed" ? [{ position, name: last.name }] : []);
+}
+
 /** @type {Repair[]} */
 export const REPAIRS = [
   {
@@ -39,7 +48,7 @@ export const REPAIRS = [
       "The workflow gets this outcome in place of the step's own, and the step's code does not run. " +
       "A call that has left may still act, so ask the external system first. This cannot be taken back.",
     fields(runs) {
-      const stuck = runs.flatMap((run) => run.stuck_steps ?? []);
+      const stuck = runs.flatMap(troubledSteps);
       const options = stuck.map(({ position, name }) =>
         runs.length === 1 ? html("option", { value: position }, `${position}. ${name}`) : html("option", {}, name),
       );
@@ -65,7 +74,7 @@ export const REPAIRS = [
       JSON.parse(value);
       return `{"step": ${JSON.stringify(step)}, "result": ${value}}`;
     },
-    applies: (run) => Boolean(run.stuck_steps),
+    applies: (run) => troubledSteps(run).length > 0,
     done: "The step is settled, unless it gets its own outcome first.",
   },
   {

@@ -244,7 +244,9 @@ pub enum RunOrder {
     /// Sends the steps that are stuck again now. For a run that is paused in its own code it is a `Resume`.
     Retry,
     /// Gives the stuck step at this position an outcome, unless the step gets its own first.
-    Settle { position: u32, outcome: Outcome },
+    ///
+    /// With `next_try`, the step at that position was refused, and the outcome is for the tries that take over this key from it.
+    Settle { position: u32, outcome: Outcome, next_try: Option<crate::CallKey> },
     /// Changes nothing, and wakes no run. Its `Answer` is a copy of the journal, if the run has not ended or its ending has kept that.
     Journal,
     /// Starts a fork under this id, by a plan that was made from such a copy. Answers `Done`, or `Running` if the id is taken.

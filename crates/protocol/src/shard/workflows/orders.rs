@@ -113,7 +113,9 @@ impl Workflows {
             _ => false,
         };
         let repeat = match &order {
-            RunOrder::Settle { position, outcome } => self.refuse_settlement(run, (*position, outcome), context),
+            RunOrder::Settle { position, outcome, next_try } => {
+                self.refuse_settlement(run, (*position, outcome, next_try.as_ref()), context)
+            }
             _ => self.answer_to_repeated_signal(run, &order, executor, context),
         };
         let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
@@ -262,7 +264,9 @@ impl Workflows {
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
             RunOrder::Supersede { .. } | RunOrder::ReadStream(_) | RunOrder::Fork { .. } => unreachable!("it needs no live run"),
             RunOrder::Retry => return self.retry(id, executor, context),
-            RunOrder::Settle { position, outcome } => self.settle(id, (position, outcome), executor, context),
+            RunOrder::Settle { position, outcome, next_try } => {
+                self.settle(id, (position, outcome, next_try), executor, context)
+            }
             RunOrder::Journal => return self.journal_of_live(id, executor, context),
             RunOrder::Describe => {
                 let report = self.listing().describe_run(id, executor.head(), context);

@@ -10,7 +10,7 @@ use super::{
     sent::{Obstacle, Sent},
 };
 use crate::{
-    Event, Outcome, Response, RunId, Unavailable,
+    CallKey, Event, Outcome, Response, RunId, Unavailable,
     application::{Occurrence, check_size},
     backup::Doubt,
     codec,
@@ -18,7 +18,9 @@ use crate::{
     message::{ClientId, LeaderMessage, Return, Trail},
     repair::{ForkPlan, RunJournal},
     shard::executor::Executor,
-    state_machine::{EndedRun, EvictedRun, KEPT_JOURNAL_BYTES, LastLine, Repair, Settlement, Start, Stored, Write},
+    state_machine::{
+        EndedRun, EvictedRun, KEPT_JOURNAL_BYTES, LastLine, NextTry, Repair, Settlement, Start, Stored, Write,
+    },
 };
 
 impl Workflows {
@@ -40,19 +42,25 @@ impl Workflows {
     pub(super) fn refuse_settlement(
         &self,
         id: RunId,
-        (position, outcome): (u32, &Outcome),
+        (position, outcome, next_try): (u32, &Outcome, Option<&CallKey>),
         env: &Environment,
     ) -> Option<Response> {
         let progress = &self.live[&id].progress;
         let stuck = || progress.sent.iter().filter_map(|sent| sent.stuck_step(&env.catalog));
-        if let Some(earlier) = progress.repairs.as_ref().and_then(|it| it.settlement_at(position)) {
+        let earlier = progress
+            .repairs
+            .as_ref()
+            .and_then(|it| next_try.and_then(|key| it.settlement_of_call(key)).or_else(|| it.settlement_at(position)));
+        if let Some(earlier) = earlier {
             let differs = earlier.outcome != *outcome;
             Some(if differs { refuse(&format!("step {position} has been settled otherwise")) } else { Response::Done })
         } else if progress.phase.killing().is_some() {
             Some(refuse("the run has been killed. To end it without its open steps, give `kill --abandon`"))
         } else if progress.phase.running().is_none() {
             Some(refuse("the run is paused in its workflow's own code, and not in a step. Deploy code that fits"))
-        } else if stuck().all(|(stuck, _)| stuck != position) {
+        } else if next_try.is_some() && position >= progress.journaled_digest.steps {
+            Some(refuse(&format!("it has no step {position}")))
+        } else if next_try.is_none() && stuck().all(|(stuck, _)| stuck != position) {
             let names = stuck().map(|(at, step)| format!("step {at} `{}`", env.catalog.name_of(step)));
             let others = names.take(8).reduce(|all, name| format!("{all}, {name}")).map_or_else(
                 || "A step can be settled a few seconds after its code or its call has begun to fail".into(),
@@ -69,15 +77,24 @@ impl Workflows {
     pub(super) fn settle(
         &mut self,
         id: RunId,
-        (position, outcome): (u32, Outcome),
+        (position, outcome, next_try): (u32, Outcome, Option<CallKey>),
         executor: &mut Executor,
         context: &mut Context,
     ) {
         let progress = &mut self.run(id).progress;
-        let Some(sent) = progress.sent.iter().find(|sent| sent.positions().contains(&position)) else { return };
-        let (chain, is_for_chain) = (sent.position, sent.is_held_by_fork());
-        let settlement = Settlement { position, outcome, is_for_chain };
-        progress.repairs.get_or_insert_default().settle(settlement.clone());
+        let sent = progress.sent.iter().find(|sent| match &next_try {
+            Some(key) => sent.command.earlier_key.as_deref() == Some(key),
+            None => sent.positions().contains(&position),
+        });
+        let chain = sent.map(|sent| sent.position);
+        let is_for_chain = next_try.is_none() && sent.is_some_and(Sent::is_held_by_fork);
+        let next_try = next_try.map(|key| NextTry { key, from: chain.unwrap_or(progress.journaled_digest.steps) });
+        let settlement = Settlement { position, outcome, is_for_chain, next_try };
+        let repairs = progress.repairs.get_or_insert_default();
+        repairs.settle(settlement.clone());
+        if let Some(sent) = sent.filter(|_| settlement.next_try.is_some()) {
+            repairs.note_try(sent.position, &sent.command);
+        }
         progress.rider = Some(Box::new(Write::Repair(Box::new(Repair::Settled(settlement)))));
         let origin = self.own_origin(id);
         self.advance(origin, None, executor, context);
@@ -85,7 +102,9 @@ impl Workflows {
             sent.obstacle = None;
             true
         };
-        self.send_chain((id, chain), clear, executor, context);
+        if let Some(chain) = chain {
+            self.send_chain((id, chain), clear, executor, context);
+        }
     }
 
     /// Starts a fork, with its signals in the same log entry. If the id is taken, the answer is `Running`.

@@ -4,7 +4,7 @@
 
 use super::sent::Sent;
 use crate::{
-    Catalog, HandlerId, Outcome,
+    CallKey, Catalog, HandlerId, Outcome,
     application::{Command, Execution},
     message::ChainResult,
     state_machine::{EarlierChain, Fork, Repair, Reuse, Settlement, Write},
@@ -63,9 +63,21 @@ impl Repairs {
         self.settlements.iter().find(|it| it.position == position)
     }
 
+    pub fn settlement_of_call(&self, key: &CallKey) -> Option<&Settlement> {
+        self.settlements.iter().find(|it| it.next_try.as_ref().is_some_and(|next| next.key == *key))
+    }
+
+    /// Settles the chain's first step, if that is a try of a call which an operator has settled.
+    pub fn note_try(&mut self, position: u32, command: &Command) {
+        let settled = command.earlier_key.as_deref().and_then(|key| self.settlement_of_call(key));
+        if let Some(settled) = settled.filter(|it| it.next_try.as_ref().is_some_and(|next| position >= next.from)) {
+            self.settle(Settlement { position, next_try: None, ..settled.clone() });
+        }
+    }
+
     /// Those that the chain must take to its steps' shards.
     pub fn settlements_for(&self, sent: &Sent) -> Vec<(u32, Outcome)> {
-        let own = self.settlements.iter().filter(|it| sent.positions().contains(&it.position));
+        let own = self.settlements.iter().filter(|it| it.next_try.is_none() && sent.positions().contains(&it.position));
         own.map(|it| (it.position, it.outcome.clone())).collect()
     }
 
@@ -76,6 +88,7 @@ impl Repairs {
 
     /// Pairs the code's next chain with the first earlier one that has the same steps, keys and input.
     pub fn note_chain(&mut self, position: u32, command: &mut Command) {
+        self.note_try(position, command);
         let Some(fork) = &self.fork else { return };
         let (value, reader) = command.value();
         let is_same = |earlier: &EarlierChain| {
@@ -85,7 +98,7 @@ impl Repairs {
         let mut pairs = fork.chains.iter().zip(&mut self.asked_at);
         let Some((earlier, asked_at)) = pairs.find(|(it, asked_at)| asked_at.is_none() && is_same(it)) else { return };
         *asked_at = Some(position);
-        if let Reuse::RunAgain(Some(key)) = &earlier.reuse {
+        if let (Reuse::RunAgain, Some(key)) = (&earlier.reuse, &earlier.key) {
             command.earlier_key.get_or_insert_with(|| Box::new(key.clone()));
         }
     }
@@ -117,7 +130,7 @@ impl Repairs {
             Some((Reuse::Result(result), _)) if sent.command.could_give(result) => {
                 return Some(Unsent::Answered(result.clone()));
             }
-            Some((Reuse::RunAgain(_), _)) | None => {}
+            Some((Reuse::RunAgain, _)) | None => {}
             Some((_, step)) => {
                 let why = "may have done it, it is never repeated, and no result of it stands";
                 return held(step.copied().unwrap_or(hops[0].handler), why);

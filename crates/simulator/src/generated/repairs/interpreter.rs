@@ -9,7 +9,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Chain, Effect, Failure, Flow, Handler, Idempotent, Outside, Signal, State, Table, Unclear, Workflow,
+    Application, Chain, Effect, Failure, Flow, Handler, Idempotent, Outside, Retry, Signal, State, Table, Unclear,
+    Workflow,
 };
 
 use super::plan::{Kind, Plan, Task, Trouble};
@@ -64,7 +65,9 @@ impl<const IS_MENDED: bool> Steps<IS_MENDED> {
     fn run(state: &mut State, baton: Baton) -> Result<Baton, Failure> {
         let (name, trouble) = (baton.task_name(), baton.tasks[baton.at].trouble);
         let facts = state.get(&TASKS, &name).unwrap_or_default();
-        if trouble == Trouble::RefusedOnce && !facts.was_refused {
+        if trouble == Trouble::RefusedAlways {
+            return Err(Failure::retryable("not now"));
+        } else if trouble == Trouble::RefusedOnce && !facts.was_refused {
             state.put(&TASKS, &name, &Facts { was_refused: true, ..facts });
             return Err(Failure::new("refused this once").keeping_writes());
         }
@@ -155,6 +158,11 @@ fn run<'a>(flow: &'a Flow, name: String, plan: &'a Plan) -> Running<'a> {
                 chain(flow, name, &[*task], millis as u64 + 1).await.map(relied_on)
             }
             Plan::Drawn(task) => chain(flow, name, &[*task], flow.random().await >> 12 | 1).await.map(relied_on),
+            Plan::Insist => {
+                let retry = Retry { attempts: 6, first_pause: Duration::from_millis(100), ..Retry::default() };
+                let mail = [Task { kind: Kind::Mail, trouble: Trouble::RefusedAlways }];
+                flow.retry(retry, || chain(flow, name.clone(), &mail, 0)).await.map(relied_on)
+            }
             Plan::InTurn(plans) => {
                 let mut all = vec![];
                 for (place, plan) in plans.iter().enumerate() {

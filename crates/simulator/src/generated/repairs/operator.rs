@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tidewater_protocol::{
     Application, Failure, Request, Response, RunOrder, RunReport, ShardRequest,
-    history::Standing,
+    history::{Standing, StepRecord},
     repair::{Build, ForkRequest, RunJournal},
     value,
 };
@@ -26,6 +26,7 @@ pub struct Operator {
 
 enum Purpose {
     Settle(u32),
+    SettleNextTry,
     Fork { steps: u32 },
 }
 
@@ -56,7 +57,10 @@ impl Operator {
                 let (steps, _) = runs[0].history.as_ref().and_then(|it| it.read().ok()).unwrap_or_default();
                 steps.iter().filter(|step| step.is_reused).for_each(|_| cluster.coverage.mark("step reused"));
                 steps.iter().filter(|step| step.is_settled).for_each(|_| cluster.coverage.mark("step settled"));
-                let own = self.decide(&runs[0], steps.len() as u32, cluster, dice);
+                let is_next_try =
+                    |pair: &&[StepRecord]| pair[0].error.as_deref() == Some("not now") && pair[1].is_settled;
+                steps.windows(2).filter(is_next_try).for_each(|_| cluster.coverage.mark("next try settled"));
+                let own = self.decide(&runs[0], &steps, cluster, dice);
                 let children = steps.into_iter().filter_map(|step| step.child).map(|(id, _)| id);
                 children.filter(|id| self.watched.insert(id.clone())).map(|id| look(&id)).chain(own).collect()
             }
@@ -77,14 +81,20 @@ impl Operator {
         self.settled.iter().any(|id| Some(first_id(id)) == task.split(' ').next())
     }
 
-    fn decide(&mut self, run: &RunReport, steps: u32, cluster: &mut Cluster, dice: &mut Dice) -> Option<Request> {
+    fn decide(
+        &mut self,
+        run: &RunReport,
+        steps: &[StepRecord],
+        cluster: &mut Cluster,
+        dice: &mut Dice,
+    ) -> Option<Request> {
         let (id, layout) = (&run.id, cluster.layout().clone());
         let is_fork = first_id(id) != id;
         let order = match (run.standing(), run.stuck_steps.first()) {
             (Standing::Succeeded, _) => return None,
             (Standing::Failed | Standing::Cancelled, _) if id.ends_with(".fork2") => return None,
             (Standing::Failed | Standing::Cancelled, _) => {
-                self.purposes.insert(id.clone(), Purpose::Fork { steps });
+                self.purposes.insert(id.clone(), Purpose::Fork { steps: steps.len() as u32 });
                 RunOrder::Journal
             }
             // A charge that never gets a clear answer cannot be closed.
@@ -97,11 +107,16 @@ impl Operator {
             (_, Some(&(position, _))) => {
                 self.settled.insert(id.clone());
                 if dice.chance(0.3) {
-                    RunOrder::Settle { position, outcome: Err(Failure::new("the operator says no")) }
+                    RunOrder::Settle { position, outcome: Err(Failure::new("the operator says no")), next_try: None }
                 } else {
                     self.purposes.insert(id.clone(), Purpose::Settle(position));
                     RunOrder::Journal
                 }
+            }
+            _ if steps.iter().any(|step| step.error.as_deref() == Some("not now")) && dice.chance(0.3) => {
+                self.settled.insert(id.clone());
+                self.purposes.insert(id.clone(), Purpose::SettleNextTry);
+                RunOrder::Journal
             }
             _ if !run.awaited_signals.is_empty() => {
                 self.signals += 1;
@@ -126,7 +141,13 @@ impl Operator {
         let builds =
             applications.each_ref().map(|it| Build { code: it.code(), catalog: it.catalog(), layout: &layout });
         match self.purposes.remove(id)? {
-            Purpose::Settle(position) => {
+            purpose @ (Purpose::Settle(_) | Purpose::SettleNextTry) => {
+                let refused = builds.into_iter().flat_map(|build| journal.refused_tries(build)).next();
+                let (position, next_try) = match (purpose, refused) {
+                    (Purpose::Settle(position), _) => (position, None),
+                    (_, Some(refused)) => (refused.position, Some(refused.key)),
+                    _ => return Some(JOB.order(&layout, id, RunOrder::Describe)),
+                };
                 let result = |build| {
                     let values = journal.values(build);
                     values.get(&position)?.key.as_ref()?;
@@ -139,7 +160,7 @@ impl Operator {
                     // The step is a child that a fork holds back.
                     result.unwrap_or_else(|_| value::encode(&Vec::<String>::new())).ok()
                 };
-                let settle = |result| RunOrder::Settle { position, outcome: Ok(result) };
+                let settle = |result| RunOrder::Settle { position, outcome: Ok(result), next_try };
                 Some(JOB.order(&layout, id, builds.into_iter().find_map(result).map_or(RunOrder::Describe, settle)))
             }
             Purpose::Fork { steps } => {

@@ -11,6 +11,8 @@ pub enum Plan {
     Stamped(Task),
     /// Its input has a random number in it, which a fork draws again.
     Drawn(Task),
+    /// A mail that is refused each time, and is tried six times.
+    Insist,
     InTurn(Vec<Plan>),
     Join(Box<[Plan; 2]>),
     /// Stops waiting for a chain after so many milliseconds.
@@ -45,6 +47,8 @@ pub enum Trouble {
     MendedDefect,
     LastingDefect,
     RefusedOnce,
+    /// For a reason that may pass, and never does.
+    RefusedAlways,
     /// A charge never gets a clear answer, and a mail none in its first four attempts.
     Unclear,
 }
@@ -52,6 +56,7 @@ pub enum Trouble {
 pub fn draw(dice: &mut Dice, depth: usize) -> Plan {
     match dice.below(if depth < 2 { 14 } else { 10 }) {
         _ if depth == 0 => Plan::InTurn((0..dice.within(2..=4)).map(|_| draw(dice, 1)).collect()),
+        0 if dice.chance(0.5) => Plan::Insist,
         0..5 => Plan::Chain(chain(dice)),
         5 => Plan::Stamped(task(dice)),
         6 => Plan::Drawn(task(dice)),

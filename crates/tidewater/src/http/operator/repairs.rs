@@ -1,6 +1,9 @@
 //! Retrying, settling and forking runs, one at a time or all that a filter finds. `docs/repair.md` has the rules.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -8,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     HandlerId, Outcome, Response, RunOrder, RunReport, frames,
     history::RunEvent,
-    repair::{Build, ForkRequest, RunJournal},
+    repair::{Build, ForkRequest, RefusedTry, RunJournal},
 };
 
 use super::{
@@ -201,12 +204,38 @@ impl Client {
         if report.standing().has_ended() {
             return Ok(Delivery::Ended);
         }
+        let tries = self.tries_to_settle(run, &settlement.step).await?;
+        let steps = match self.steps_to_settle(&report, &settlement.step) {
+            Ok(steps) if tries.is_empty() => steps,
+            Err(why) if tries.is_empty() => return Err(why),
+            found => {
+                let is_stuck = |step: &(u32, _)| report.stuck_steps.iter().any(|it| it.0 == step.0);
+                found.unwrap_or_default().into_iter().filter(is_stuck).collect()
+            }
+        };
+        let steps = steps.into_iter().map(|(position, step)| (position, step, None));
         let mut delivery = Delivery::Durable;
-        for (position, step) in self.steps_to_settle(&report, &settlement.step)? {
+        for (position, step, next_try) in steps.chain(tries.into_iter().map(|it| (it.position, it.step, Some(it.key))))
+        {
             let outcome = self.outcome_of(step, settlement)?;
-            delivery = self.deliver(run.order(self, RunOrder::Settle { position, outcome }).await?).await?;
+            delivery = self.deliver(run.order(self, RunOrder::Settle { position, outcome, next_try }).await?).await?;
         }
         Ok(delivery)
+    }
+
+    /// One for each call that the name fits, and that the run is between two tries of.
+    async fn tries_to_settle(&self, run: &RunName, name: &StepName) -> Result<Vec<RefusedTry>, ClientError> {
+        let journal = run.journal(self).await?.ok().and_then(|journal| RunJournal::decode(&journal));
+        let mut tries = journal.map(|it| self.on_own_build(|build| it.refused_tries(build))).unwrap_or_default();
+        let (catalog, mut keys) = (self.node().catalog(), BTreeSet::new());
+        tries.retain(|it| {
+            let is_named = match name {
+                StepName::Position(position) => it.position == *position,
+                StepName::Name(name) => catalog.name_of(it.step) == *name,
+            };
+            is_named && keys.insert(it.key.text.clone())
+        });
+        Ok(tries)
     }
 
     fn steps_to_settle(&self, run: &RunReport, name: &StepName) -> Result<Vec<(u32, HandlerId)>, ClientError> {

@@ -35,8 +35,8 @@ def test_a_bug_in_a_workflow_pauses_its_run_until_a_fix_is_deployed(app, key, ot
     assert (run.output(), app.worker.deaths) == ([1, "fixed"], 0)
 
 
-def test_a_bug_in_a_task_of_a_handler_fails_its_step_and_costs_no_worker(app, key):
-    assert "a bug" in app.start(call("store/act", key, ["fail-in-task"])).ended().reason
+def test_a_bug_in_a_task_of_a_handler_pauses_its_run_and_costs_no_worker(app, key):
+    app.start(call("store/act", key, ["fail-in-task"])).paused_for("a bug")
     assert (app.run(add(key)), app.worker.deaths) == (1, 0)
 
 

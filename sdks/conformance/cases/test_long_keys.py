@@ -5,4 +5,4 @@ from harness.scripts import act
 
 def test_a_handler_is_never_given_a_part_of_its_key(app):
     assert app.run(act("k" * 1024, ["key"])) == ["k" * 1024]
-    assert "longer than 1024 bytes" in app.run(["catch", act("k" * 3000, ["key"])])["reason"]
+    app.start(["catch", act("k" * 3000, ["key"])]).paused_for("longer than 1024 bytes")

@@ -26,7 +26,7 @@ setInterval(() => client.run(order, { key: CONTROL ? "other" : "busy", size: 1 }
 
 def case(it):
     spawn = it.spawn
-    it.spawn = lambda name, command: spawn(name, [*command, "--flush-ms", "50"])
+    it.spawn = lambda name, command: spawn(name, [*command, "--flush-ms", "50", "--fail-on-defect"])
     it.up()
     it.spawn = spawn
     it.worker(CODE)

@@ -561,7 +561,8 @@ pub fn a_step_with_another_kind_of_fault_fails_by_name() {
 }
 
 pub fn a_panic_that_quotes_a_client_puts_no_control_character_in_the_log() {
-    let (site, _up, info) = start();
+    let site = Site::new();
+    let (_up, info) = site.up("--threads 1 --no-restart --fail-on-defect");
     begin(&info, "handler quotes a client");
     assert!(ending(&info).contains("no such thing as"));
     assert_eq!(["\u{1b}[2J", "\u{202e}"].map(|raw| logged(&site, &info, raw)), [0, 0]);

@@ -87,7 +87,7 @@ impl Workflows {
             None => sent.positions().contains(&position),
         });
         let chain = sent.map(|sent| sent.position);
-        let is_for_chain = next_try.is_none() && sent.is_some_and(Sent::is_held_by_fork);
+        let is_for_chain = next_try.is_none() && sent.is_some_and(|sent| sent.is_held_by_fork());
         let next_try = next_try.map(|key| NextTry { key, from: chain.unwrap_or(progress.journaled_digest.steps) });
         let settlement = Settlement { position, outcome, is_for_chain, next_try };
         let repairs = progress.repairs.get_or_insert_default();

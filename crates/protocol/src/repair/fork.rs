@@ -166,7 +166,7 @@ impl Planner<'_> {
         let own: Vec<_> = self.reread.chains.iter().filter(is_own).collect();
         let last_failure =
             own.iter().rfind(|chain| self.steps_of(chain).any(|(_, it)| it.outcome != StepOutcome::Succeeded));
-        let mut chains = vec![];
+        let (mut chains, is_fork) = (vec![], self.reread.repairs().is_some_and(|it| it.fork.is_some()));
         for chain in &own {
             let inherited = self.reread.repairs().and_then(|repairs| repairs.earlier_chain_at(chain.position));
             match inherited.filter(|it| !matches!(it.reuse, Reuse::RunAgain)) {
@@ -174,16 +174,13 @@ impl Planner<'_> {
                 Some(earlier) if chain.result.is_none() => chains.push(earlier.clone()),
                 _ => {
                     let mut earlier = self.earlier_chain(chain, last_failure.copied())?;
-                    let settled = self.reread.repairs().and_then(|it| it.settlement_at(last_step_of(chain)));
-                    let was_sent = match inherited.map(|it| &it.reuse) {
-                        Some(Reuse::Result(_)) => false,
-                        _ => !settled.is_some_and(|it| it.is_for_chain),
-                    };
+                    let first = &self.steps[chain.position as usize];
+                    let was_sent = !first.is_reused && first.outcome != StepOutcome::NotRun;
                     match inherited {
                         _ if was_sent => {}
                         Some(inherited) => earlier.key.clone_from(&inherited.key),
-                        // It was held for resembling another chain, and must be held again.
-                        None if matches!(earlier.reuse, Reuse::RunAgain) => continue,
+                        // If it was held for resembling another chain, it must be held again.
+                        None if is_fork && matches!(earlier.reuse, Reuse::RunAgain) => continue,
                         None => {}
                     }
                     if let Some(inherited) = inherited.filter(|it| !it.unrepeatable.is_empty()) {
@@ -289,10 +286,6 @@ impl Planner<'_> {
             }),
         }
     }
-}
-
-fn last_step_of(chain: &AskedChain) -> u32 {
-    chain.position + chain.command.hops.len() as u32 - 1
 }
 
 /// Whether two chains are tries of the same work.

@@ -116,14 +116,22 @@ impl Repairs {
     /// `None` for a chain that is to be sent.
     pub fn unsent(&self, sent: &Sent, catalog: &Catalog) -> Option<Unsent> {
         let (origin, hops) = (&self.fork.as_ref()?.origin.id, &sent.command.hops);
-        if let Some(settled) = self.settlement_at(sent.positions().end - 1).filter(|it| it.is_for_chain) {
+        let settled = self.settlement_at(sent.positions().end - 1);
+        let answer = |settled: &Settlement| {
             let (succeeded, last) = if settled.outcome.is_ok() { (hops.len(), hops.len() - 1) } else { (0, 0) };
             let (succeeded, last, outcome) = (succeeded as u32, hops[last].handler, settled.outcome.clone());
-            return Some(Unsent::Answered(ChainResult { succeeded, bytes_handed_on: 0, last, outcome }));
+            Unsent::Answered(ChainResult { succeeded, bytes_handed_on: 0, last, outcome })
+        };
+        if let Some(settled) = settled.filter(|it| it.is_for_chain) {
+            return Some(answer(settled));
         }
+        // It may be the next try of a call that is settled already.
         let held = |step: HandlerId, why: &str| {
-            let advice = "Settle it with a result or a failure, or kill this fork";
-            Some(Unsent::Held(format!("`{}` is not sent, since `{origin}` {why}. {advice}", catalog.name_of(step))))
+            let (step, advice) = (catalog.name_of(step), "Settle it with a result or a failure, or kill this fork");
+            Some(settled.map_or_else(
+                || Unsent::Held(format!("`{step}` is not sent, since `{origin}` {why}. {advice}")),
+                answer,
+            ))
         };
         let earlier = self.earlier_chain_at(sent.position);
         match earlier.map(|it| (&it.reuse, it.unrepeatable.first())) {

@@ -77,11 +77,8 @@ impl Workflows {
                 self.agenda.insert((sent.due, id));
                 run.keep_from_sending((id, which), unsent, executor, context);
                 continue;
-            } else if run.progress.repairs.as_ref().is_some_and(|it| it.fork.is_some()) {
-                // A later action may have released it, and without that action it would be held again.
-                sent.tag = run.progress.tag.clone();
-                sent.obstacle.take_if(|obstacle| obstacle.is_held_by_fork);
             }
+            sent.obstacle.take_if(|obstacle| obstacle.is_held_by_fork);
             let sent = &*run.progress.sent[which];
 
             let mut ahead = Hops::from_slice(&sent.command.hops[..steps]);

@@ -194,6 +194,7 @@ fn main() -> ExitCode {
         reshaping::a_restart_follows_a_link_that_has_been_turned_to_a_new_build,
         reshaping::a_restart_does_not_succeed_without_a_node_that_it_cannot_reach,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
+        retries::a_check_by_a_linked_build_names_the_run_whose_input_it_cannot_read,
         retries::a_body_as_an_editor_saves_it_is_the_same_input,
         retries::a_body_keeps_every_digit_and_every_field_or_is_refused,
         retries::a_failure_that_may_have_left_work_behind_says_so,

@@ -141,3 +141,15 @@ pub fn an_ending_lists_its_unread_signals_over_http_and_on_the_command_line() {
     site.run("workflows show orders/wish one").ends_with(0, "amend");
     site.run("workflows list --ended").ends_with(0, "Unread signals: 1");
 }
+
+pub fn a_check_by_a_linked_build_names_the_run_whose_input_it_cannot_read() {
+    let site = Site::new();
+    let ((_up, info), upgrade) = (site.up(""), site.beside("upgrade"));
+    assert_eq!(put_wish(&info, "old", &json!({"item": "kite", "upgrade": upgrade})).0, 202);
+    assert_eq!(put_wish(&info, "lasting", &json!({"item": "kite", "upgrade": site.beside("never")})).0, 202);
+    site.run("check").ends_with(0, "2 of 2 live runs fit");
+
+    fs::write(&upgrade, "").unwrap();
+    site.run("check").ends_with(1, "wishes have changed");
+    site.run("check").ends_with(1, "1 of 2 live runs fit");
+}

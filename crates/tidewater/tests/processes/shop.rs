@@ -149,6 +149,7 @@ enum Command {
     Up(UpArgs),
     Node(NodeArgs),
     Worker(tidewater::WorkerArgs),
+    Check(tidewater::CheckArgs),
     #[command(flatten)]
     Operator(OperatorCommand),
 }
@@ -179,6 +180,7 @@ pub fn main() -> ExitCode {
         }
         Command::Node(args) => run_node(&args, application, routes),
         Command::Worker(args) => tidewater::run_worker(&args, &crate::tally::application()),
+        Command::Check(args) => tidewater::run_check(&args, &application),
         Command::Operator(command) => command.run(&services),
     };
     done.map_or_else(|error| error.report(), |()| ExitCode::SUCCESS)

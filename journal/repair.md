@@ -54,8 +54,20 @@ would have to pass through the catalog without taking force, and a fault there c
 ## What the generator found
 
 `GeneratedRepairs` has defects, unclear calls, races, children, two builds, and an operator who retries, settles, kills and forks at random.
-It found that a fork ran an idempotent step's `record` twice, if a later step of the same chain had failed. Such a fork now needs `--from-step`.
-It also found that the replay of a killed run could stop early and unnoticed, so that the plan lacked steps. A plan's steps must now be the history's.
+It found these faults in forks, none of which the scripted cases had met:
+
+- An idempotent step's `record` ran twice, if a later step of its chain had failed, or if the step was abandoned and then finished. Such a fork now needs `--from-step`.
+- The replay of a killed run could stop early and unnoticed, so that the plan lacked steps. A plan's steps must now be the history's.
+- A fork of a fork lost the key of a call in doubt, and ran a chain that its predecessor had held.
+- A chain that had been released still counted as held, so a settlement answered it while it ran.
+
+Making a released chain depend on the action that released it was tried too. The checker of exact rollback refused that, so a rollback can still hold a chain again that has left.
+Its calls are not repeated, but a settlement in that moment would hide their outcome.
+
+## The console
+
+The runs that an incident has cost a call are found by a label, which the home sets when such a call comes back failed. Reading the histories of all runs that ended near
+the incident would have cost seconds under load, and the coordinator hears nothing of single runs. A run that has lived through two incidents is counted in neither.
 
 ## What is left
 

@@ -262,7 +262,9 @@ impl Workflows {
                 return Response::Answer(crate::application::check_size("the view", value.len()).map(|()| value));
             }
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
-            RunOrder::Supersede { .. } | RunOrder::ReadStream(_) | RunOrder::Fork { .. } => unreachable!("it needs no live run"),
+            RunOrder::Supersede { .. } | RunOrder::ReadStream(_) | RunOrder::Fork { .. } => {
+                unreachable!("it needs no live run")
+            }
             RunOrder::Retry => return self.retry(id, executor, context),
             RunOrder::Settle { position, outcome, next_try } => {
                 self.settle(id, (position, outcome, next_try), executor, context)

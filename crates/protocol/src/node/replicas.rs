@@ -13,6 +13,10 @@ use crate::{
 /// A tick goes round in slices of about this many replicas, so that no turn is long.
 const SLICE_REPLICAS: usize = 6;
 const MOST_SLICES: usize = 20;
+/// While most ticks are left out, waking for a slice costs more than the slice does.
+const MOST_SLICES_WHILE_IDLE: usize = 4;
+/// A thread with more replicas than this leaves out most ticks of those that are idle. `journal/idle-ticks.md` has the gain.
+const MOST_REPLICAS_ALWAYS_TICKED: usize = 32;
 
 /// Of the work that its leaders have held back, a turn takes about this many pieces. They can have tens of thousands.
 const HELD_WORK_A_TURN: usize = 512;
@@ -48,6 +52,8 @@ pub struct Replicas {
     /// By shard.
     slots: Vec<Option<Box<Slot>>>,
     held: Vec<ShardId>,
+    /// By shard, and apart from the slots, so that leaving out a tick touches none of a replica's memory.
+    ticks_to_omit: Vec<u64>,
     /// Those to which something has happened since the last turn, or that have a deadline.
     active: Vec<ShardId>,
     leaders: Vec<ShardId>,
@@ -57,6 +63,9 @@ pub struct Replicas {
     waiting: Vec<ShardId>,
     /// Those with work for a spare turn, in the order in which they get one.
     chores: VecDeque<ShardId>,
+    is_mostly_idle: bool,
+    /// In this round so far: the replicas whose tick was left out, or whose next will be.
+    found_idle: usize,
     next_slice: usize,
     pulse: Arc<Pulse>,
 }
@@ -69,6 +78,7 @@ impl Replicas {
     pub fn insert(&mut self, shard: ShardId, replica: Replica) {
         let index = usize::from(shard.0);
         self.slots.resize_with(self.slots.len().max(index + 1), || None);
+        self.ticks_to_omit.resize(self.slots.len(), 0);
         let (needed_flush, is_active, is_leading, is_sealing, has_chores, has_waiters) = Default::default();
         let slot = Slot { replica, needed_flush, is_active, is_leading, is_sealing, has_chores, has_waiters };
         self.slots[index] = Some(Box::new(slot));
@@ -92,6 +102,7 @@ impl Replicas {
     pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
         self.pulse.stir();
         let slot = self.slots.get_mut(usize::from(shard.0))?.as_mut()?;
+        self.ticks_to_omit[usize::from(shard.0)] = 0;
         if !std::mem::replace(&mut slot.is_active, true) {
             self.active.push(shard);
         }
@@ -102,9 +113,9 @@ impl Replicas {
     /// followed up.
     pub fn replicate(&mut self, shard: ShardId, work: impl FnOnce(&mut Replica)) {
         self.pulse.stir();
-        if let Some(Some(slot)) = self.slots.get_mut(usize::from(shard.0))
-            && slot.replica.is_stirred_by(work)
-        {
+        let Some(Some(slot)) = self.slots.get_mut(usize::from(shard.0)) else { return };
+        self.ticks_to_omit[usize::from(shard.0)] = 0;
+        if slot.replica.is_stirred_by(work) {
             self.get_mut(shard);
         }
     }
@@ -233,21 +244,35 @@ impl Replicas {
     }
 
     pub fn slices(&self) -> usize {
-        self.held.len().div_ceil(SLICE_REPLICAS).clamp(1, MOST_SLICES)
+        let most = if self.is_mostly_idle { MOST_SLICES_WHILE_IDLE } else { MOST_SLICES };
+        self.held.len().div_ceil(SLICE_REPLICAS).clamp(1, most)
     }
 
     /// Ticks the next slice of the replicas. Says whether that was the last of a round.
     pub fn tick_slice(&mut self, log: &mut LogWriter, context: &mut Context) -> bool {
-        let ended_below = log.ended_below();
+        let (ended_below, may_omit) = (log.ended_below(), self.held.len() > MOST_REPLICAS_ALWAYS_TICKED);
         for place in (self.next_slice..self.held.len()).step_by(self.slices()) {
             let shard = self.held[place];
+            if let omitted @ 1.. = &mut self.ticks_to_omit[usize::from(shard.0)] {
+                *omitted -= 1;
+                self.found_idle += 1;
+                continue;
+            }
             let replica = self.get_mut(shard).expect("it is held");
             replica.tick(context);
             let needed = replica.oldest_needed_flush(context.memory, log).unwrap_or(u64::MAX);
+            let omitted = if may_omit { replica.ticks_to_omit(context) } else { 0 };
+            self.ticks_to_omit[usize::from(shard.0)] = omitted;
+            self.found_idle += usize::from(omitted > 0);
             slot(&mut self.slots, shard).needed_flush = needed.min(ended_below);
             self.note_chores(shard);
         }
         self.next_slice = (self.next_slice + 1) % self.slices();
+        if self.next_slice == 0 {
+            // A change moves the replicas within the round, so it must be rare.
+            let eighths = if self.is_mostly_idle { 4 } else { 7 };
+            self.is_mostly_idle = 8 * std::mem::take(&mut self.found_idle) > eighths * self.held.len();
+        }
         self.next_slice == 0
     }
 

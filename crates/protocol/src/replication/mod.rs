@@ -52,7 +52,7 @@ pub use recovery::CommitProbe;
 
 use self::{
     commit_history::CommitHistory,
-    consensus::{AfterFlush, Consensus, FollowUps},
+    consensus::{AfterFlush, Consensus, FollowUps, MOST_OMITTED_TICKS},
     containment::Stop,
     follower::Follower,
     handover::Handover,
@@ -248,6 +248,20 @@ impl Replica {
         self.hand_over_if_held_back(context);
         self.checkpoints.trim_log(&mut self.consensus, &self.snapshot_sender, context);
         self.sample_commits(context.now);
+    }
+
+    /// For after a tick: how many of the next may be left out, as long as nothing else happens to the replica.
+    pub fn ticks_to_omit(&mut self, context: &Context) -> u64 {
+        let is_idle = self.consensus.is_idle()
+            && self.recovery.may_vote()
+            && !(self.is_dormant() || self.handover.is_under_way() || context.is_leaving)
+            && self.leading.as_ref().map_or(!self.consensus.is_leader(), |leader| leader.is_idle(context));
+        if !is_idle {
+            return 0;
+        }
+        self.consensus.allow_omitted_ticks();
+        self.leading.iter_mut().for_each(|leader| leader.allow_omitted_ticks(MOST_OMITTED_TICKS));
+        MOST_OMITTED_TICKS
     }
 
     /// Whether someone waits for the open entry.

@@ -12,6 +12,7 @@ mod stranded;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use quiescence::MOST_OMITTED_TICKS;
 use raft::{ProgressState, RawNode, StateRole};
 pub use ready::{Acknowledgement, AfterFlush, FollowUps};
 
@@ -357,7 +358,8 @@ impl Consensus {
 
     /// Only a replica that may vote answers Raft, so this says that too.
     pub fn has_answered_lately(&self, follower: NodeId, context: &Context) -> bool {
-        self.has_answered_since(follower, context.now.saturating_sub(3 * context.settings.tick()))
+        let ticks = 3 + self.quiescence.omitted_ticks;
+        self.has_answered_since(follower, context.now.saturating_sub(ticks * context.settings.tick()))
     }
 
     pub fn keeps_up(&self, follower: NodeId, context: &Context) -> bool {

@@ -54,6 +54,10 @@ impl Effects {
         self.tickets.values().any(|step| is_first(&self.open[step]))
     }
 
+    pub fn has_open_calls(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     pub fn earlier_callers(&self) -> impl Iterator<Item = NodeId> {
         self.inquiries.callers()
     }

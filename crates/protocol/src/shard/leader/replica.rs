@@ -62,6 +62,16 @@ impl Leader {
         self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work()) || self.split.wants_turn()
     }
 
+    /// Whether no run, call or message waits for one of the next few ticks.
+    pub fn is_idle(&self, env: &Environment) -> bool {
+        !(self.has_waiters() || self.has_open_items() || self.holds_work() || self.effects.has_open_calls())
+            && self.workflows.is_idle(env)
+    }
+
+    pub fn allow_omitted_ticks(&mut self, ticks: u64) {
+        self.workflows.allow_omitted_ticks(ticks);
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.executor.has_waiters()
     }

@@ -268,6 +268,15 @@ impl Workflows {
         self.warn_of_stuck_runs(context);
     }
 
+    /// Whether no run is in memory, and no timer is near.
+    pub fn is_idle(&self, env: &Environment) -> bool {
+        self.live.len() == 0 && !self.stored_alarms.may_ring_by(env.wall_time() + env.settings.election_span())
+    }
+
+    pub fn allow_omitted_ticks(&mut self, ticks: u64) {
+        self.retention.pause = ticks * retention::USUAL_TICK;
+    }
+
     pub fn begin_turn(&mut self, env: &Environment) {
         self.slice.spend(0, env);
     }

@@ -27,7 +27,7 @@ use crate::{
 const LOG_INTERVAL: Micros = 60 * SECOND;
 
 /// Ticks are this far apart at most, unless their thread is held up.
-const USUAL_TICK: Micros = 50 * MILLISECOND;
+pub const USUAL_TICK: Micros = 50 * MILLISECOND;
 /// The most age that passes between two ticks.
 const LONGEST_TICK: Micros = 200 * MILLISECOND;
 
@@ -43,6 +43,8 @@ pub struct Retention {
     ticked: Micros,
     /// The time between the last two ticks.
     last_gap: Micros,
+    /// How much later than usual the next tick may come, since the shard is idle.
+    pub pause: Micros,
     /// How far this leader has got, which may be ahead of the log.
     aging: Aging,
     next_log: Micros,
@@ -106,6 +108,7 @@ impl Retention {
             counted: aging.age,
             ticked,
             last_gap: 0,
+            pause: 0,
             aging: aging.clone(),
             next_log,
             runs_started: next_serial,
@@ -131,12 +134,13 @@ impl Retention {
         if crate::mutant("age-by-the-clock") {
             return self.counted + gap;
         }
-        let may_be_jump = gap > self.last_gap.max(USUAL_TICK) * 3 / 2;
-        self.counted + if may_be_jump { 0 } else { env.health.agreed_time(gap.min(LONGEST_TICK)) }
+        let may_be_jump = gap > self.last_gap.max(USUAL_TICK + self.pause) * 3 / 2;
+        self.counted + if may_be_jump { 0 } else { env.health.agreed_time(gap.min(LONGEST_TICK + self.pause)) }
     }
 
     fn tick(&mut self, env: &Environment) -> Micros {
         (self.counted, self.last_gap, self.ticked) = (self.age(env), env.now - self.ticked, env.now);
+        self.pause = 0;
         self.counted
     }
 

@@ -111,6 +111,11 @@ impl StoredAlarms {
         self.queues.values().filter_map(|queue| Some(EvictedRun::alarm_in(queue.earliest.keys().next()?)?.1)).min()
     }
 
+    pub fn may_ring_by(&self, time: WallTime) -> bool {
+        let is_drained = |queue: &Queue| queue.earliest.is_empty() && queue.unread.is_some();
+        self.unseen.is_some() || self.queues.values().any(is_drained) || self.earliest().is_some_and(|it| it <= time)
+    }
+
     pub fn has_unchecked(&mut self) -> bool {
         self.unchecked.take_if(|_| !self.queues.contains_key(&TIMER.id));
         self.unchecked.is_some() || !self.unchecked_keys.is_empty()

@@ -19,7 +19,11 @@ async fn nap(flow: Flow, milliseconds: u64) -> Result<Duration, Failure> {
 }
 
 fn idle_cluster(settings: Settings) -> Cluster {
-    let beds = ServicePlan { name: "bed".into(), shards: 160, nodes: 3, beside: None };
+    idle_cluster_of(160, settings)
+}
+
+fn idle_cluster_of(shards: usize, settings: Settings) -> Cluster {
+    let beds = ServicePlan { name: "bed".into(), shards, nodes: 3, beside: None };
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[beds]).unwrap().into();
     let blueprint = stage::blueprint(Application::new().workflow(&NAP, nap), settings);
     let mut cluster = Cluster::start(Blueprint { layout, ..blueprint });
@@ -48,13 +52,20 @@ fn timers_of_idle_shards_ring_within_a_tick() {
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn endings_on_idle_shards_age_at_the_full_pace() {
     const RETENTION: Micros = 30 * SECOND;
-    let (mut cluster, run) = (idle_cluster(Settings { retention: RETENTION, ..Settings::default() }), Role(NAP, "a"));
-    run.start(&mut cluster, &0);
-    run.result(&mut cluster).unwrap();
-    cluster.run_for(RETENTION - SECOND);
-    assert!(matches!(run.poll(&mut cluster), Response::Ended { .. }));
-    cluster.run_for(4 * SECOND);
-    assert_eq!(run.poll(&mut cluster), Response::NotFound);
+    // The replicas of a single shard are never without a tick.
+    let [always_ticked, idle] = [1, 160].map(|shards| {
+        let settings = Settings { retention: RETENTION, ..Settings::default() };
+        let (mut cluster, run) = (idle_cluster_of(shards, settings), Role(NAP, "a"));
+        run.start(&mut cluster, &0);
+        run.result(&mut cluster).unwrap();
+        let ended = cluster.now();
+        while run.poll(&mut cluster) != Response::NotFound && cluster.now() < ended + 3 * RETENTION {
+            cluster.run_for(SECOND);
+        }
+        cluster.now() - ended
+    });
+    assert!(always_ticked < 2 * RETENTION, "{always_ticked}");
+    assert!((RETENTION..always_ticked + 3 * SECOND / 2).contains(&idle), "{idle}, against {always_ticked}");
 }
 
 #[test]

@@ -77,7 +77,11 @@ impl Handle {
         memory: usize,
         runs_workflows: impl Fn(&str) -> bool,
     ) -> Handle {
-        let router = Arc::new(Router::new(&shape.layout, node, threads, runs_workflows));
+        Handle::with_router(node, Router::new(&shape.layout, node, threads, runs_workflows), shape, memory)
+    }
+
+    pub(crate) fn with_router(node: NodeId, router: Router, shape: Topology, memory: usize) -> Handle {
+        let router = Arc::new(router);
         let mailboxes = Mailboxes::new(router.threads().len());
         let (refusals, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {

@@ -83,7 +83,8 @@ impl Host {
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
         let runs_workflows = |service: &str| config.application.catalog().runs_workflows(service);
-        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory, runs_workflows);
+        let router = cores.router(config.id, &shape.layout, runs_workflows);
+        let handle = Handle::with_router(config.id, router, shape.clone(), memory);
         handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
         handle.0.announcer.code.get_or_init(|| config.application.code().clone());
         if config.membership.is_founded {
@@ -192,6 +193,9 @@ impl Host {
     /// process's threads, so it is for a process that runs nothing but this node.
     pub fn divide_cores(&self) {
         affinity::start_monitor(self.cores);
+        for runtime in self.async_side.for_http().into_iter().chain([self.async_side.calls.runtime()]) {
+            runtime.spawn(async { affinity::register_edge_thread() });
+        }
     }
 
     /// For any thread: a number that changes unless the main thread is stuck. Slow code that has time left is not.

@@ -38,6 +38,8 @@ impl ThreadId {
 #[derive(Debug)]
 pub struct Router {
     threads: u8,
+    /// The threads before this one have no shards.
+    first_with_shards: u8,
     /// By shard: its thread, and whether the layout has this node lead it.
     shards: Vec<(ThreadId, bool)>,
 }
@@ -48,7 +50,8 @@ impl Router {
     pub fn new(layout: &Layout, node: NodeId, threads: usize, runs_workflows: impl Fn(&str) -> bool) -> Router {
         let threads = threads.clamp(1, ThreadId::LIMIT);
         let is_led = |shard: ShardId| layout.shard(shard).preferred[0] == node;
-        let mut router = Router { threads: threads as u8, shards: vec![] };
+        let first_with_shards = Router::threads_with_shards(threads).start as u8;
+        let mut router = Router { threads: threads as u8, first_with_shards, shards: vec![] };
         router.shards = layout.shard_ids().map(|shard| (router.thread_of(shard), is_led(shard))).collect();
 
         let mut loads = vec![0; threads];
@@ -77,8 +80,15 @@ impl Router {
         usize::from(threads > 2)..threads
     }
 
+    /// For a node with two cores, of which one is better spent on the links, the disk and HTTP than on half of the shards.
+    pub fn with_all_shards_on_the_last_thread(mut self) -> Router {
+        self.first_with_shards = self.threads - 1;
+        self.shards.iter_mut().for_each(|(thread, _)| *thread = ThreadId(self.first_with_shards));
+        self
+    }
+
     fn shard_threads(&self) -> Range<usize> {
-        Router::threads_with_shards(self.threads.into())
+        self.first_with_shards.into()..self.threads.into()
     }
 
     pub fn threads(&self) -> impl ExactSizeIterator<Item = ThreadId> + use<> {
@@ -166,7 +176,7 @@ mod tests {
 
     #[test]
     fn a_request_with_a_token_goes_straight_to_the_thread_of_its_shard() {
-        let router = Router { threads: 3, shards: vec![(ThreadId(2), true)] };
+        let router = Router { threads: 3, first_with_shards: 1, shards: vec![(ThreadId(2), true)] };
         let request = Request::WithToken { token: 1, shard: ShardId(0), request: crate::ShardRequest::Activity };
         assert_eq!(router.thread_for(&request), ThreadId(2));
     }

@@ -1,8 +1,8 @@
 //! How many threads a node runs, given its share of the host's cores.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, ops::Range};
 
-use tidewater_protocol::{NodeId, Router};
+use tidewater_protocol::{Layout, NodeId, Router};
 
 use crate::Topology;
 
@@ -10,6 +10,9 @@ const MOST_SHARD_THREADS: usize = 16;
 /// Below this share, a woken thread would mostly interrupt another node's turn.
 #[cfg(target_os = "linux")]
 const CROWDED_SHARE: f32 = 0.5;
+/// From so many nodes on a host, if they have one or two whole cores each, each has a [`Seat`].
+const MANY_NODES: usize = 8;
+const SHARES_WITH_A_SEAT: Range<f32> = 1.0..3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cores {
@@ -19,14 +22,41 @@ pub struct Cores {
     pub async_threads: usize,
     /// Whether the host is large for its nodes.
     pub has_spare: bool,
+    pub seat: Option<Seat>,
+}
+
+/// A node's number among those of its host, which says on which cores its threads take turns while it is busy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Seat {
+    pub number: usize,
+    pub of: usize,
+    /// With two, the main thread keeps no shards, and a second thread has them all.
+    pub cores: usize,
 }
 
 impl Cores {
     pub fn of(node: NodeId, shape: &Topology, shard_threads: Option<usize>) -> Cores {
-        let neighbours = nodes_on_host_of(node, shape);
-        let cores =
-            Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) as f32 / neighbours as f32);
-        Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
+        let number = on_host_of(node, shape).take_while(|&other| other < usize::from(node.0)).count();
+        let on_host = std::thread::available_parallelism().map_or(1, usize::from);
+        Cores::for_one_of((number, nodes_on_host_of(node, shape)), on_host, shard_threads)
+    }
+
+    fn for_one_of((number, nodes): (usize, usize), on_host: usize, shard_threads: Option<usize>) -> Cores {
+        let cores = Cores::for_share(on_host as f32 / nodes as f32);
+        // An operator who has chosen the threads gets a seat only for one, since two would both have shards.
+        let has_seat = cfg!(target_os = "linux") && nodes >= MANY_NODES && SHARES_WITH_A_SEAT.contains(&cores.share);
+        let seat = (has_seat && shard_threads.is_none_or(|threads| threads == 1)).then(|| Seat {
+            number,
+            of: nodes,
+            cores: shard_threads.unwrap_or(on_host / nodes),
+        });
+        let shard_threads = shard_threads.or(seat.map(|seat| seat.cores)).unwrap_or(cores.shard_threads);
+        Cores { shard_threads, seat, ..cores }
+    }
+
+    pub fn router(self, node: NodeId, layout: &Layout, runs_workflows: impl Fn(&str) -> bool) -> Router {
+        let router = Router::new(layout, node, self.shard_threads, runs_workflows);
+        if self.seat.is_some() { router.with_all_shards_on_the_last_thread() } else { router }
     }
 
     /// The utilization above which a shard thread polls for work. It never does without a core to itself.
@@ -61,7 +91,7 @@ impl Cores {
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
         // Shards are half of a saturated node's work.
         let shard_threads = if cores < 4 { 1 } else { (1 + cores / 2).min(MOST_SHARD_THREADS) };
-        Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
+        Cores { share, shard_threads, async_threads, has_spare: cores >= 8, seat: None }
     }
 }
 
@@ -73,9 +103,13 @@ pub fn busy_threads(nodes: usize, threads: Option<usize>) -> NonZeroUsize {
 }
 
 pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {
+    on_host_of(node, shape).count()
+}
+
+fn on_host_of(node: NodeId, shape: &Topology) -> impl Iterator<Item = usize> {
     let host = |place: &crate::Place| (!place.listen.ip().is_loopback()).then(|| place.host());
     let own = host(&shape.places[usize::from(node.0)]);
-    shape.places.iter().filter(|place| host(place) == own).count()
+    (0..shape.places.len()).filter(move |&other| host(&shape.places[other]) == own)
 }
 
 /// For a thread that works in short bursts. Woken onto a busy core, it then runs at once, and not milliseconds later.
@@ -104,6 +138,17 @@ mod tests {
     use nix::libc::{SCHED_BATCH, SCHED_OTHER, sched_getscheduler};
 
     use super::*;
+
+    #[test]
+    fn only_many_nodes_with_one_or_two_cores_each_have_seats_and_an_operators_threads_stay() {
+        let threads_and_seat = |(nodes, on_host, threads)| {
+            let cores = Cores::for_one_of((1, nodes), on_host, threads);
+            (cores.shard_threads, cores.seat.map(|seat| seat.cores))
+        };
+        let usual = [(24, 27, None), (12, 27, None), (80, 27, None), (9, 27, None), (3, 4, None)];
+        assert_eq!(usual.map(threads_and_seat), [(1, Some(1)), (2, Some(2)), (1, None), (1, None), (1, None)]);
+        assert_eq!([(12, 27, Some(1)), (12, 27, Some(2))].map(threads_and_seat), [(1, Some(1)), (2, None)]);
+    }
 
     #[test]
     fn only_on_a_crowded_host_do_a_nodes_threads_stop_preempting_others() {

@@ -13,6 +13,7 @@ const SPIN: Micros = 300;
 /// A worker that polls has a core given over to latency, and its replies should not have to wake the thread.
 const SPIN_FOR_WORKERS: Micros = 1_000;
 const EAGERNESS_FOR_WORKERS: f32 = 4.0;
+const POLLS_ON_ITS_OWN_CORE_ABOVE: f32 = 0.2;
 /// A loop of system calls would slow the thread that shares this core's hardware.
 const YIELD_INTERVAL: Micros = 50;
 const PAUSES_BETWEEN_LOOKS: usize = 30;
@@ -31,6 +32,8 @@ pub struct Rests {
     pub has_polling_worker: bool,
     /// The thread does not poll while this holds, since other threads need the time.
     pub are_cores_short: bool,
+    /// Only the node's own threads want this core, and the thread yields to them as it polls.
+    pub has_own_core: bool,
 }
 
 impl Rests {
@@ -43,6 +46,7 @@ impl Rests {
             spun: 0,
             has_polling_worker: false,
             are_cores_short: false,
+            has_own_core: false,
         }
     }
 
@@ -54,8 +58,7 @@ impl Rests {
         mut wait: impl FnMut(Duration) -> io::Result<bool>,
     ) -> io::Result<Micros> {
         let (began, spin) = (clock.now(), if self.has_polling_worker { SPIN_FOR_WORKERS } else { SPIN });
-        let (spin_until, mut now, mut is_roused) =
-            (if self.is_busy() && !self.are_cores_short { due.min(began + spin) } else { 0 }, began, false);
+        let (spin_until, mut now, mut is_roused) = (if self.polls() { due.min(began + spin) } else { 0 }, began, false);
         let mut next_yield = began;
         while !is_roused && now < spin_until {
             if now >= next_yield {
@@ -83,6 +86,13 @@ impl Rests {
 
     pub fn is_mostly_idle(&self) -> bool {
         self.rest >= self.turn
+    }
+
+    fn polls(&self) -> bool {
+        match self.has_own_core {
+            true => self.turn > POLLS_ON_ITS_OWN_CORE_ABOVE * (self.turn + self.rest),
+            false => self.is_busy() && !self.are_cores_short,
+        }
     }
 
     fn is_busy(&self) -> bool {

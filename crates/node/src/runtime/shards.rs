@@ -111,7 +111,7 @@ impl Shards {
         registry: Registry,
     ) -> Result<Shards, Fault> {
         let protocol = ShardThread::start(wiring.clock.now(), part, store)?;
-        affinity::register_shard_thread();
+        affinity::register_shard_thread(wiring.thread == ThreadId::MAIN);
         let post = Post::of_this_thread();
         let doorway = post.doorway;
         wiring.posts.lock().push((wiring.thread, post));
@@ -247,6 +247,7 @@ impl Shards {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
         rests.are_cores_short = self.utilization.is_short_of_cores;
+        rests.has_own_core = affinity::has_own_core();
     }
 
     pub fn has_mail(&self) -> bool {

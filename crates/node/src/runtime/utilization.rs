@@ -58,6 +58,11 @@ impl Schedstat {
         File::open("/proc/thread-self/schedstat").ok().map(Schedstat)
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn of_thread(id: i32) -> Option<Schedstat> {
+        File::open(format!("/proc/self/task/{id}/schedstat")).ok().map(Schedstat)
+    }
+
     /// How long the thread has run, and how long it has waited for a core. `None` once it has ended.
     pub fn read(&self) -> Option<[Duration; 2]> {
         let mut text = [0; 64];

@@ -65,6 +65,11 @@ impl Calls {
         self.executor.add(batch.map(|(ticket, call)| NewCall { origin: origin.clone(), ticket, call, arrived }));
     }
 
+    /// Of the thread that has the calls now.
+    pub fn runtime(&self) -> tokio::runtime::Handle {
+        self.threads.lock().runtime()
+    }
+
     /// Of the calls that are open.
     pub fn errands(&self) -> Vec<Errand> {
         self.executor.errands()

@@ -39,6 +39,10 @@ impl Threads {
         Ok(Threads { all: vec![CallThread::start(first_number)?], current: 0, first_number })
     }
 
+    pub fn runtime(&self) -> runtime::Handle {
+        self.all[self.current].runtime.clone()
+    }
+
     /// Gives all calls to the current thread.
     pub fn run(&self, executor: &Arc<Executor>) {
         let thread = &self.all[self.current];

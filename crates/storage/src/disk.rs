@@ -105,11 +105,6 @@ impl Disk {
         self.flusher.compresses = is_on;
     }
 
-    /// Whether the next flushes are left to other threads unless they are very small. At first they are not.
-    pub fn spare_host(&mut self, is_on: bool) {
-        self.flusher.spares_host = is_on;
-    }
-
     /// What flushes have taken of the log's files since the last call, compressed and padded.
     pub fn take_written_bytes(&mut self) -> u64 {
         self.flusher.take_written_bytes()

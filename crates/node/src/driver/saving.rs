@@ -93,7 +93,6 @@ impl Driver<'_> {
                 self.logged_bytes += bytes.len() as u64;
                 let is_cheap = self.log_rate.is_worth_compressing(now, bytes.len());
                 self.disk.set_compression(is_cheap || self.node.is_disk_strained(now));
-                self.disk.spare_host(self.host.mailboxes().needs_main_thread_relief());
                 self.disk.flush(number, bytes);
             }
             Output::TrimLog { before } => self.disk.trim_log(before),

@@ -54,14 +54,11 @@ const BLOCK_BYTES_IN_MEMORY: usize = 64;
 /// Up to these sizes, the host's own thread compresses a flush, or only copies it, sooner than it could wake another to do it.
 const MOST_BYTES_COMPRESSED_BY_THE_HOST: usize = 16 << 10;
 const MOST_BYTES_COPIED_BY_THE_HOST: usize = 256 << 10;
-/// Likewise for a host whose thread has little time, while other cores have more.
-const MOST_BYTES_COPIED_BY_A_BUSY_HOST: usize = 32 << 10;
 
 const PANICKED: &str = "a log thread panicked";
 
 pub struct Flusher {
     pub compresses: bool,
-    pub spares_host: bool,
     tail: Arc<Tail>,
     delay: Arc<SyncDelay>,
     ring: Option<Ring>,
@@ -110,7 +107,6 @@ impl Flusher {
         let tail = Arc::new(Tail::new(log, recycler.clone()));
         let flusher = Flusher {
             compresses: true,
-            spares_host: false,
             ring: None,
             writers: Writers::new(tail.clone(), recycler.clone(), delay.clone(), reporter.clone()),
             recycler_thread: Some(recycler.clone().spawn(delay.clone(), reporter)?),
@@ -135,7 +131,6 @@ impl Flusher {
     pub fn flush(&mut self, number: u64, bytes: Vec<u8>) {
         let (encoding, most_bytes): (Encoding, _) = match self.compresses {
             true => (Body::of, MOST_BYTES_COMPRESSED_BY_THE_HOST),
-            false if self.spares_host => (Body::plain, MOST_BYTES_COPIED_BY_A_BUSY_HOST),
             false => (Body::plain, MOST_BYTES_COPIED_BY_THE_HOST),
         };
         let ring = self.ring.as_mut().filter(|_| bytes.len() <= most_bytes);

@@ -4,7 +4,22 @@ At 30,000 checkouts a second on one host, the p99 to the gateway was 15 ms on 12
 
 **A busy node among many now has one or two cores to itself, on which its threads take turns. Both rows gain, and both goals are still missed.** Nothing that was tried helped three nodes or 80.
 
-FINAL
+The build before this work and the one after took turns, as plain release builds, with `where-time-goes.py`. The physical host took nothing. Every answer was right, and none was refused at 30,000 a second.
+
+| every run, in order | before | after | goal |
+|---|---|---|--:|
+| 24 nodes: p50 | 15.6; 15.4; 15.4 | 12.1; 12.2; 11.1 | |
+| p99 | 23.6; 22.8; 22.9 | **18.1; 16.9; 14.2** | 12 |
+| CPU in µs, with polling | 806; 801; 795 | 855; 830; 837 | |
+| 12 nodes: p50 | 12.5; 12.1; 12.1 | 11.1; 11.4; 10.6 | |
+| p99 | 14.8; 14.6; 14.3 | **12.6; 15.3; 12.7** | 12 |
+| CPU in µs, with polling | 585; 586; 583 | 826; 818; 826 | |
+| 3 nodes: p50 / p99 | 10.9 / 13.1 | 10.8 / 12.9 | 11.5 |
+| 4,000 in flight on 3 nodes: answered a second; p99 | 83,700; 44 | 82,600; 54 | 150,000 |
+| on 12 nodes | 74,500; 60 | 77,000; 76 | |
+| on 24 nodes | 66,800; 59 | 72,300; **136** | |
+
+One run on 12 nodes had a worse p99 than the old build's, and the first on 24 had an election. Neither is explained. At saturation the tail is longer, probably since the busiest node can no longer borrow a core.
 
 ## How the options were timed
 

@@ -45,3 +45,21 @@ Existing effects are not interrupted unless they ask, since the manual promises 
 
 A heartbeat is only a flag, which the call's host looks at when the time limit ends. So any number of them cost one frame for each limit, and they are safe on any thread. A dead attempt is found after one to two limits, where Temporal finds it after one.
 A heartbeat carries no progress, so the next attempt cannot resume from it.
+
+## Beside DBOS
+
+`tools/comparison/peers/python/three_steps.py` runs a workflow of three plain steps on each, by turns, 150 times, with the same delay added to every flush. Tidewater has three nodes and is asked over HTTP. DBOS 3.9 runs inside the client's process, on one PostgreSQL 15.
+Each row is from one run, on three cores of a busy host (load over 110), with a build without LTO. So read the medians as a rough ratio, and the tails as little more than noise.
+
+| flush | system | p50, ms | p90 | p99 |
+|---|---|---|---|---|
+| 8 ms | Tidewater | 47.2 | 54.1 | 87.1 |
+| 8 ms | DBOS | 51.2 | 60.3 | 71.6 |
+| none | Tidewater | 12.6 | 19.4 | 40.8 |
+| none | DBOS | 7.5 | 13.0 | 25.3 |
+
+The two are level when flushes cost something, and DBOS is faster when they do not. Tidewater's p99 was worse in both.
+
+In the Python worker, an `async` plain step took 42.6 µs of CPU on that host. A handler's step took 40.2 µs, and 40.7 µs before this work, timed at the same moment. A plain step in TypeScript took 10.6 µs.
+
+The three functions now take four concepts, by our own count: a service, a flow, exposing a workflow, and the server. Unlike on DBOS, a workflow still takes its `flow` as an argument.

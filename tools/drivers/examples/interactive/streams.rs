@@ -25,6 +25,7 @@ static WORDS: Stream<(u32, u64)> = Stream::new("words");
 /// Items are not timed until every call is under way.
 const WARM_UP_SECONDS: u32 = 2;
 const STREAMS_OF_A_CONNECTION: usize = 500;
+const RETRY: Duration = Duration::from_millis(500);
 
 fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
@@ -90,38 +91,55 @@ pub async fn measure(cluster: &Path, Arguments { streams, rate, seconds }: Argum
     {
         let connection = reqwest::Client::builder().http2_prior_knowledge().no_proxy().build()?;
         for path in paths {
-            let response = connection.get(format!("{ingress}{path}")).send().await?.error_for_status()?;
-            readers.push(tokio::spawn(read(response, (rate * WARM_UP_SECONDS, items), waits.clone())));
+            let (connection, url) = (connection.clone(), format!("{ingress}{path}"));
+            let response = connection.get(&url).send().await?.error_for_status()?;
+            readers.push(tokio::spawn(read(
+                (connection, url, response),
+                (rate * WARM_UP_SECONDS, items),
+                waits.clone(),
+            )));
         }
     }
+    let mut reconnections = 0;
     for reader in readers {
-        reader.await??;
+        reconnections += reader.await??;
     }
     let waits = waits.lock();
     println!("{streams} streams of {rate} items a second, all read once and in order: {}", crate::describe(&waits));
+    println!("readers reconnected {reconnections} times");
     Ok(())
 }
 
+/// As a browser does, it reconnects if a busy ingress ends the body early. It gives how often.
 async fn read(
-    mut response: reqwest::Response,
+    (connection, url, mut response): (reqwest::Client, String, reqwest::Response),
     (untimed, items): (u32, u32),
     waits: Arc<Mutex<Histogram<u64>>>,
-) -> Result<()> {
-    let (mut next, mut unread) = (0, vec![]);
-    while let Some(piece) = response.chunk().await? {
+) -> Result<u32> {
+    let (mut next, mut unread, mut last_id, mut reconnections) = (0, vec![], vec![], 0);
+    while last_id != b"end" {
+        let Some(piece) = response.chunk().await? else {
+            tokio::time::sleep(RETRY).await;
+            response = connection.get(&url).header("Last-Event-ID", &last_id[..]).send().await?.error_for_status()?;
+            reconnections += 1;
+            continue;
+        };
         unread.extend_from_slice(&piece);
-        let (whole, arrived) = (unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1), now());
-        let data = unread[..whole].split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(b"data: "));
-        for item in data.filter(|data| !data.starts_with(b"{\"succeeded\":true")) {
-            let (number, emitted): (u32, u64) = serde_json::from_slice(item).context("a try was aborted")?;
-            ensure!(number == next, "item {number} came in the place of {next}");
-            next += 1;
-            if number >= untimed {
-                waits.lock().record(arrived.saturating_sub(emitted))?;
+        let (whole, arrived) = (unread.windows(2).rposition(|two| two == b"\n\n").map_or(0, |end| end + 2), now());
+        for line in unread[..whole].split(|&byte| byte == b'\n') {
+            if let Some(id) = line.strip_prefix(b"id: ") {
+                id.clone_into(&mut last_id);
+            } else if let Some(item) = line.strip_prefix(b"data: ").filter(|_| last_id != b"end") {
+                let (number, emitted): (u32, u64) = serde_json::from_slice(item).context("a try was aborted")?;
+                ensure!(number == next, "item {number} came in the place of {next}");
+                next += 1;
+                if number >= untimed {
+                    waits.lock().record(arrived.saturating_sub(emitted))?;
+                }
             }
         }
         unread.drain(..whole);
     }
     ensure!(next == items, "a stream ended after {next} of its {items} items");
-    Ok(())
+    Ok(reconnections)
 }

@@ -27,6 +27,6 @@ A replay compares only the kind of an answer. A different value is harmless, sin
 ## Figures
 
 In the simulator, a question with one step takes less than one and a half times as long as a signal, which is one flush.
-On real nodes, with the host at a load of 75 on 32 cores, 5,000 a second had a p50 of 26 ms and a p99 of 121 ms. The goal is a p99 of 15 ms.
+On real nodes, with the host at a load of 75 to 185 on 32 cores, 5,000 a second had a p50 of 26 to 34 ms and a p99 of 57 to 121 ms. The goal is a p99 of 15 ms.
 
 Each of the three deliberate bugs is caught by a scripted story, and by the sweep of generated workflows within 46 seeds.

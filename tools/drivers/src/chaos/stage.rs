@@ -99,7 +99,8 @@ impl Stage {
     /// That no charged step was lost means nothing unless one of these nodes had to get one back from its carrier.
     pub fn expect_rescue(&self, nodes: &[String]) -> Result<()> {
         let logs = nodes.iter().map(|node| fs::read_to_string(self.cluster.logs().join(format!("{node}.log"))));
-        let rescues: usize = logs.map(|log| Ok(log?.matches("rescued").count())).sum::<Result<_>>()?;
+        let is_rescue = |line: &&str| line.contains(" rescued ") && !line.ends_with(" records=0");
+        let rescues: usize = logs.map(|log| Ok(log?.lines().filter(is_rescue).count())).sum::<Result<_>>()?;
         self.trial.note(format!("{rescues} new leaders rescued records"));
         ensure!(rescues > 0, "none of {nodes:?} has rescued a record");
         Ok(())

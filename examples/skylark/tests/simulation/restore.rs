@@ -32,6 +32,7 @@ fn machines(count: usize) -> Vec<String> {
 struct Story {
     dice: Dice,
     travelers: Travelers,
+    log_once: bool,
     /// By checkout.
     sent: BTreeMap<String, (Request, Ticket)>,
 }
@@ -43,6 +44,7 @@ impl Story {
             flush_depth: self.dice.pick(&[1, 16]),
             checkpoint_interval: self.dice.magnitude(20 * MILLISECOND..=5 * SECOND),
             chunk_bytes: self.dice.magnitude(2048..=64 << 10) as usize,
+            log_once: self.log_once,
             ..Settings::default()
         };
         let conditions = Conditions { jitter: self.dice.magnitude(1..=2 * MILLISECOND), ..Conditions::default() };
@@ -77,6 +79,15 @@ impl Story {
         let shards = ["checkout", "seat-hold", "payment"].map(|service| (service.to_string(), 2)).into();
         cluster.grow(&Growth { shards, ..Growth::default() }, NodeId(0)).unwrap();
         cluster.run_for(self.dice.within(0..=300 * MILLISECOND));
+    }
+
+    /// A shard loses power when carriers alone hold its last steps, so that the backup meets its rescue, or follows it closely.
+    fn cut_power_of_a_shard(&mut self, cluster: &mut Cluster) {
+        let members = cluster.members(self.dice.pick(&Vec::from_iter(cluster.layout().shard_ids().skip(1))));
+        members.iter().for_each(|&node| cluster.hold_flushes(node));
+        self.sell_for(cluster, 30 * MILLISECOND);
+        members.iter().for_each(|&node| cluster.crash(node));
+        cluster.mend_everything();
     }
 
     fn back_up_amid_crashes(&mut self, cluster: &mut Cluster) -> Option<Backup> {
@@ -117,15 +128,22 @@ impl Story {
 
 /// Says whether the backup succeeded.
 fn lose_and_restore(seed: u64, how: Move) -> bool {
+    lose_and_restore_with(false, seed, how)
+}
+
+fn lose_and_restore_with(log_once: bool, seed: u64, how: Move) -> bool {
     println!("seed {seed}");
     let mut dice = Dice::new(seed);
-    let mut story = Story { travelers: Travelers::new(&mut dice), dice, sent: BTreeMap::new() };
+    let mut story = Story { travelers: Travelers::new(&mut dice), log_once, dice, sent: BTreeMap::new() };
     let mut old = story.open_shop(how);
     story.sell_for(&mut old, 100 * MILLISECOND);
     if seed % 2 == 1 {
         story.begin_splits(&mut old);
     }
     story.sell_for(&mut old, 30 * MILLISECOND);
+    if log_once {
+        story.cut_power_of_a_shard(&mut old);
+    }
     let acknowledged = story.answers(&old);
     let Some(backup) = story.back_up_amid_crashes(&mut old) else { return false };
     story.sell_for(&mut old, 50 * MILLISECOND);
@@ -165,4 +183,11 @@ fn a_cluster_that_is_restored_onto_other_machines_has_whole_books_and_charges_no
         let restored = (0..16).filter(|&seed| lose_and_restore(seed, Move { nodes: 0, from, to: Some(to) }));
         assert!(restored.count() > 0, "every backup was interrupted");
     }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_cluster_that_logs_once_is_restored_with_whole_books_from_a_backup_just_after_a_power_cut() {
+    let restored = (0..40).filter(|&seed| lose_and_restore_with(true, seed, Move { nodes: 3, from: 3, to: None }));
+    assert!(restored.count() > 0, "every backup was interrupted");
 }

@@ -16,12 +16,12 @@ A *line* is an intent, or an entry of a home's journal. The group that logs a li
 |--:|---|---|
 | 1 | S's log holds its *lease*: the carriers that it may use. It uses one once that entry has committed, and stops as it appends the entry that retires it. | exposed work lost |
 | 2 | S *stamps* a step's record for the one leased carrier that the chain expects next. No other carries it, not even the home of a chain that has failed. The record has its point, writes, escrow, outcome, tag and the actions that it built on. | lost; an orphan survives; a step acts twice |
-| 3 | S stamps a record only if all that it built on in S has committed, and no discard is uncommitted. A settled action counts as undecided until its verdict commits. Lines and unstamped records are flushed at once. | the log does not replay |
+| 3 | S stamps a record only if all that it built on in S has committed, and no discard is uncommitted. A verdict may be lost, so a rescued write comes after the last undecided write of its row or item. Lines and unstamped records are flushed at once. | the log does not replay |
 | 4 | A tag has two kinds of point. A chain's own stamped points are *exact* until its next line: durable if committed or rescued. All others merge by maximum as today, and are lost past the cut, rescued or not. | lost |
-| 5 | **A line stands for the records that it carries.** Their points leave its tag, and what follows inherits the line's own point. The barrier is then today's. It asks the owners of the points that are left to flush now. | lost; an orphan survives |
+| 5 | **A line stands for the records that it carries.** Their points leave its tag, and what follows inherits the line's own point. The other exact points turn ordinary, and the barrier is then the usual one. It asks their owners to flush now. | lost; an orphan survives |
 | 6 | A new leader of S *fences* all earlier incarnations at every leased carrier. The carrier logs the fence, carries no such record after it, and answers once it has committed. An answer counts only for the incarnation that asked. | lost; oversold |
 | 7 | A leader answers fences even while it recovers. | mutual carriers deadlock; a halt spreads |
-| 8 | The leader logs each gathered record that it lacks, of every unclosed incarnation, and then a *close*. Until then it runs no step, logs no verdict and keeps its lease. It stamps once the close has committed. | lost; oversold; a record applied twice |
+| 8 | The leader logs each gathered record that it lacks, of every unclosed incarnation, in one entry with a *close*, which empties the lease. Until then it runs no step and logs no verdict. A leader that finds the lease empty needs no close. | lost; oversold; a record applied twice |
 | 9 | The cut and its exceptions are announced when the close has committed. | a fate changes |
 | 10 | A carrier keeps a record until S's log has committed it, or has closed its incarnation, or the line is an orphan. A finished call, an answered fence, or a commit index without its term is not enough. | lost |
 | 11 | **A rescue ignores low watermarks.** A run can end, and its watermark pass, while only a carrier holds one of its steps. | lost |
@@ -45,19 +45,24 @@ Any leader crashes at any moment, also in mid-recovery. A deposed leader goes on
 
 | scenario | crashes | states |
 |---|--:|--:|
-| a start, a step, a call, a step and the reply, sent twice; with the call at the home, and elsewhere | 2 | 4,452,057; 4,297,475 |
-| an awaited take and its undo, beside a rival for the seat | 3 | 8,771,511 |
-| a chain that fails before its carrier, and goes on from its home | 3 | 5,991,472 |
-| a chain that is sent twice; the same beside a rival | 3; 2 | 593,913; 449,217 |
-| two changes of lease | 3 | 2,666,536 |
-| groups that carry for each other | 3 | 7,319,174 |
-| a carrier that halts for good | 3 | 3,681,264 |
-| two chains that share a row and the last seat: in one order, in opposite orders, and with an inherited point | 2 | 5,418,708; 4,995,850; 3,101,938 |
-| two takes of a seat whose return may be an orphan | 2 | 11,667,573 |
+| a start, a step, a call, a step and the reply, sent twice; with the call at the home, and elsewhere | 2 | 5,291,882; 4,751,196 |
+| an awaited take and its undo, beside a rival for the seat | 3 | 6,602,514 |
+| a chain that fails before its carrier, and goes on from its home | 3 | 6,711,890 |
+| a chain that is sent twice; the same beside a rival | 3; 2 | 886,112; 495,425 |
+| two changes of lease | 3 | 3,414,866 |
+| groups that carry for each other | 3 | 9,394,615 |
+| a carrier that halts for good | 3 | 4,926,193 |
+| two chains that share a row and the last seat: in one order, in opposite orders, and with an inherited point | 2 | 5,762,439; 5,303,741; 3,349,252 |
+| two takes of a seat whose return may be an orphan | 2 | 12,862,524 |
 
 None broke a promise, and each of 29 flaws breaks one. Left out: Raft itself and bad disks, runs' numbers, pools of several seats, two deposed leaders at once, fates that some know before others, and time.
 States that differ only in what is judged not to matter count as one. That judgement is not exact: two searches of one scenario differed by 42 states in seven million.
-A second copy of a step waits here until the first is decided. The protocol answers it at once, and must then give the first's point as an ordinary one.
+The model lets a leader run steps as soon as it has logged its close. The protocol waits for the commit, which is stricter.
+
+Rules 3, 5 and 8 were changed when the protocol was written, and the counts are of today's rules. At first the stamp named every action whose verdict was uncommitted, which would have kept settled actions indexed.
+The first model of the new rule also put a rescued *take* after the last undecided return, and recovery then never ended: that return was an orphan on which the take had never built. So only rows and items are ordered, since each write of one does build on the last. Counters need no order.
+
+[The simulator](log-once-simulated.md) checks the protocol itself.
 
 ## Only argued
 

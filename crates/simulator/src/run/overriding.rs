@@ -1,7 +1,9 @@
 //! An operator who overrides at any excuse, even in doubt. While the members' disks are sound that must lose nothing, so every promise
 //! is checked as ever. Former members' disks are fair game.
 
-use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, NotOverridden, Request, Response, SECOND, ShardId};
+use tidewater_protocol::{
+    Event, MILLISECOND, Micros, NodeId, NotOverridden, Request, Response, SECOND, ShardId, ShardStatus,
+};
 
 use super::{Plan, Run};
 use crate::{Cluster, DiskCopy, Observation, Promise, Violation, Workload};
@@ -81,7 +83,8 @@ impl<W: Workload> Run<W> {
         changed.collect()
     }
 
-    /// Half of the voters are no quorum. So a shard that is `moving` may be refused, and must then heal with the rest.
+    /// Half of the voters are no quorum. So a shard that is `moving` may be refused, and must then heal with the rest. Where
+    /// chains are logged once, so must the shards that have leased it as a carrier.
     fn override_until_all_serve(&mut self, dead: &[NodeId], moving: &[ShardId]) -> Result<(), Violation> {
         let (mut stalled, mut answers) = (vec![], vec![]);
         for _ in 0..30 {
@@ -102,7 +105,13 @@ impl<W: Workload> Run<W> {
             }
         }
         let lacks_half = |answer: &Option<Response>| matches!(answer, Some(Response::NotOverridden(NotOverridden::TooFew(missing))) if missing.len() == dead.len() + 1);
-        if stalled.iter().all(|it| moving.contains(&it.shard)) && answers.iter().all(lacks_half) {
+        let refused =
+            stalled.iter().zip(&answers).filter(|(it, answer)| moving.contains(&it.shard) && lacks_half(answer));
+        let refused = Vec::from_iter(refused.map(|(it, _)| it.shard));
+        let awaits_only_those = |it: &ShardStatus| {
+            !it.awaited_carriers.is_empty() && it.awaited_carriers.iter().all(|carrier| refused.contains(carrier))
+        };
+        if stalled.iter().all(|it| refused.contains(&it.shard) || awaits_only_those(it)) {
             return Ok(());
         }
         Err(Promise::OnlyTimeIsLost

@@ -221,3 +221,30 @@ fn a_shard_that_cannot_restart_names_the_voter_whose_disk_hangs_whether_or_not_i
         stage.heal_and_check_every_promise();
     }
 }
+
+#[test]
+fn a_winner_whose_clock_jumped_during_its_recovery_election_soon_calls_another() {
+    let mut stage = Stage::with(Settings { replace_after: 3600 * SECOND, ..Settings::default() });
+    let (a, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
+    stage.cut_power(ALPHA);
+    stage.await_mark("vote in a recovery election");
+
+    // A wins a day later by its own clock, and its voters hear nothing of that.
+    stage.lose_messages(|message| match message {
+        Message::ForReplica { shard: ALPHA, message } => !matches!(message, ReplicaMessage::Granted(_)),
+        _ => false,
+    });
+    stage.jump_clock(a, 24 * 3_600 * SECOND);
+    stage.await_event(|event| *event == Event::Trusted { shard: ALPHA });
+    for voter in followers {
+        stage.crash(voter);
+        stage.restart(voter);
+    }
+    stage.run_for(3 * SECOND);
+
+    let reigns = stage.reigns_of(ALPHA);
+    stage.lose_messages(|_| false);
+    stage.run_for(5 * SECOND);
+    assert!(stage.reigns_of(ALPHA) > reigns);
+    stage.heal_and_check_every_promise();
+}

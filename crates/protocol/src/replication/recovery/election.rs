@@ -35,6 +35,8 @@ const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
 /// A shard's first term is drawn from these, and is the identity of its bootstrap. So no two lives of a shard share an
 /// entry's id or a run's, whether the second follows a restore, or folders that were emptied.
 const FIRST_TERMS: Range<Incarnation> = 1 << 28..1 << 35;
+/// In election timeouts, before the random half that is added.
+const MOST_SPANS_OPEN: Micros = 128;
 
 #[derive(Default)]
 pub(super) struct Elections {
@@ -101,7 +103,7 @@ impl Elections {
     fn next_span(&self, context: &Context) -> Micros {
         let least = context.settings.election_span();
         let just_failed = self.open.as_ref().filter(|last| context.now < last.closes + least);
-        just_failed.map_or(least, |last| (2 * last.span).min(128 * least))
+        just_failed.map_or(least, |last| (2 * last.span).min(MOST_SPANS_OPEN * least))
     }
 
     /// A winner that cannot commit soon steps down. Its voters still regain their votes as they save its entry, and one of them
@@ -280,9 +282,13 @@ impl Recovery {
         if open.voters.values().any(Option::is_none) || !consensus.is_flushed() {
             return;
         }
-        let OpenElection { voters, is_override, called, .. } = self.elections.open.take().expect("it was just counted");
+        let OpenElection { voters, is_override, called, span, .. } =
+            self.elections.open.take().expect("it was just counted");
+        // No election stays open for longer, so such a time was a pause or a jump of the clock, and says nothing of disks.
+        let longest = MOST_SPANS_OPEN * 3 / 2 * context.settings.election_span();
+        let took = Some(context.now - called).filter(|&took| took <= longest).unwrap_or(span);
         // The slowest grant took one sync of the slowest disk, and the entry may have to wait behind another.
-        self.elections.won = Some((grant.term, context.now + 2 * (context.now - called)));
+        self.elections.won = Some((grant.term, context.now + 2 * took));
         let is_bad = |voter| self.elections.reports.get(voter).is_none_or(|(report, _)| report.is_damaged);
         let is_any_bad = voters.keys().any(is_bad);
         let ends = voters.values().flatten().map(|grant| grant.last).collect();

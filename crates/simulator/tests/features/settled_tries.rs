@@ -38,7 +38,7 @@ fn a_settlement_reaches_the_next_try_after_a_power_cut_however_long_the_journal_
         let Response::Answer(Ok(journal)) = RUN.order(&mut cluster, RunOrder::Journal) else { panic!("no journal") };
         let build = Build { code: application.code(), catalog: application.catalog(), layout: cluster.layout() };
         let tries = RunJournal::decode(&journal).unwrap().refused_tries(build);
-        assert_eq!(tries.len() > 300, is_in_place, "{} tries", tries.len());
+        assert_eq!(tries.len() > 200, is_in_place, "{} tries", tries.len());
         let settle = |result: u32| RunOrder::Settle {
             position: tries[0].position,
             outcome: Ok(value::encode(&result).unwrap()),

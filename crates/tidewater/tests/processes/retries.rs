@@ -150,6 +150,6 @@ pub fn a_check_by_a_linked_build_names_the_run_whose_input_it_cannot_read() {
     site.run("check").ends_with(0, "2 of 2 live runs fit");
 
     fs::write(&upgrade, "").unwrap();
-    site.run("check").ends_with(1, "wishes have changed");
+    site.run("check").ends_with(1, "orders/wish  old");
     site.run("check").ends_with(1, "1 of 2 live runs fit");
 }

@@ -63,6 +63,11 @@ pub enum Event {
         to: NodeId,
         via: Option<NodeId>,
     },
+    /// A follower that only logs has taken its leader's checkpoint.
+    IncrementTaken {
+        shard: ShardId,
+        index: u64,
+    },
     SnapshotInstalled {
         shard: ShardId,
         index: u64,

@@ -135,6 +135,8 @@ pub enum StoreChange {
     InstallPieces(Vec<Bytes>),
     /// Replaces the shard's rows with the staged ones, and its head with this.
     FinishInstall { head: Bytes },
+    /// Like a checkpoint, whose changes are the staged pieces of an [increment](Store::begin_increment).
+    FinishIncrement { head: Bytes },
     /// Keeps the rows and the head as they are now, with the log that follows them, where no read or restart finds them.
     SetAside { why: String, log: Bytes },
 }
@@ -185,6 +187,11 @@ pub trait Store {
 
     /// Begins a copy of the shard as it was last saved. `None` if it never was.
     fn begin_copy(&self, _: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        Ok(None)
+    }
+
+    /// Begins a copy of only what the shard's last checkpoint has changed. `None` if the store no longer has that apart.
+    fn begin_increment(&self, _: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
         Ok(None)
     }
 

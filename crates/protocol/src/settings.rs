@@ -31,6 +31,10 @@ pub struct Settings {
     /// On a node with few replicas, each waits for its share of this many instead, up to eight times as long. Larger
     /// checkpoints are merged fewer times.
     pub node_checkpoint_rows: usize,
+    /// Whether the followers of a busy shard take their leader's checkpoints as files, and apply no entries. That spares a few
+    /// per cent of the CPU, and is off because a failover must first apply the log, and the network carries more. Turn it on where
+    /// cores are what limits a cluster. See `journal/cost-by-stage.md`.
+    pub log_only_followers: bool,
     /// Bytes of log that a leader keeps for a lagging follower, before leaving it to a snapshot.
     pub retained_log_bytes: usize,
     /// Bytes of log or snapshot in one catch-up message. A page of a scan is half as long.
@@ -76,6 +80,7 @@ impl Default for Settings {
             checkpoint_interval: 5 * SECOND,
             checkpoint_rows: 16_000,
             node_checkpoint_rows: 512_000,
+            log_only_followers: false,
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             live_runs: 50_000,
@@ -96,6 +101,11 @@ impl Default for Settings {
 
 impl Settings {
     pub(crate) const ELECTION_TICKS: usize = 6;
+
+    /// A shard that logs once asks followers what they carry, so they must keep up with its log.
+    pub(crate) fn has_log_only_followers(&self) -> bool {
+        self.log_only_followers && !self.log_once
+    }
 
     /// Whether the shard's state must come from a backup. Only the coordinator's is not in one.
     pub fn is_restored(&self, shard: ShardId) -> bool {

@@ -69,6 +69,11 @@ impl StoreReader {
         self.check(copy).flatten()
     }
 
+    pub fn begin_increment(&mut self, shard: ShardId) -> Option<Box<dyn ShardCopy>> {
+        let increment = self.store.begin_increment(shard);
+        self.check(increment).flatten()
+    }
+
     pub fn is_unchecked(&self, shard: ShardId) -> bool {
         self.store.is_unchecked(shard)
     }

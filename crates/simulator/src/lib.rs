@@ -31,8 +31,8 @@ pub use coverage::Coverage;
 pub use dice::Dice;
 pub use history::{History, Moment, Observation, Sighting, Ticket};
 pub use run::{
-    FiveReplicas, LoggedOnce, Moving, NeverMended, Overridden, Report, Reshaped, ShortTurns, Zoned, simulate,
-    simulate_with_workers,
+    FiveReplicas, LogOnlyFollowers, LoggedOnce, Moving, NeverMended, Overridden, Report, Reshaped, ShortTurns, Zoned,
+    simulate, simulate_with_workers,
 };
 pub use sweep::{narration, sweep};
 pub use tidewater_protocol::{Request, Response, value};

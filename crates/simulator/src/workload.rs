@@ -28,6 +28,9 @@ pub trait Workload {
     /// Set by [`FiveReplicas`](crate::FiveReplicas).
     const HAS_FIVE_REPLICAS: bool = false;
 
+    /// Set by [`LogOnlyFollowers`](crate::LogOnlyFollowers).
+    const HAS_LOG_ONLY_FOLLOWERS: bool = false;
+
     /// Set by [`Moving`](crate::Moving).
     const IS_MOVING: bool = false;
 

@@ -58,6 +58,7 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             "going round a bad link: the peer answers much sooner through another node. Check the network between the two"
         ),
         Event::Detour { to, via: None } => info!(peer = layout.node(to).name, "using the direct link again"),
+        Event::IncrementTaken { shard, index } => tracing::debug!(shard = name(shard), index, "took an increment"),
         Event::SnapshotInstalled { shard, index } => info!(shard = name(shard), index, "installed a snapshot"),
         Event::SnapshotOutrun { shard, to } => warn!(
             shard = name(shard),

@@ -24,7 +24,9 @@ pub use self::{
     raft::{RaftKind, RaftMessage},
     raft_batch::RaftBatch,
     recall::{Finding, Recall, Recalled},
-    replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
+    replica::{
+        CatchUp, Chunk, Contents, Grant, Increment, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report,
+    },
     replica_status::{Holdings, ReplicaStatus},
     stamped::{Fence, FenceAnswer, StampedRecord},
     testimony::{IntentId, Testimony},

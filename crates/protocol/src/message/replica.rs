@@ -70,6 +70,13 @@ pub enum ReplicaMessage {
     /// This and the next go between the replicas of two shards.
     Fence(Fence),
     FenceAnswer(Box<FenceAnswer>),
+    /// From a leader that has saved a checkpoint, to followers that may only log.
+    OfferIncrement(Increment),
+    /// In place of the first [`Pull`](Self::Pull): asks only for what has been added to the checkpoint at `base`.
+    PullIncrement {
+        transfer: u64,
+        base: u64,
+    },
 }
 
 /// From a replica that may not vote, or has no leader.
@@ -178,6 +185,13 @@ pub struct InitOrder {
     pub boots: Vec<(NodeId, u64)>,
     /// When the receiver answered, by its own clock.
     pub seen_at: Micros,
+}
+
+/// What the checkpoint at `index` adds to the one before it, at `base`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Increment {
+    pub base: u64,
+    pub index: u64,
 }
 
 impl ReplicaMessage {

@@ -55,6 +55,13 @@ impl Replica {
                 self.snapshot_sender.take_pull(from, transfer, number, last_took, context);
                 self.serve_pulls(context)
             }
+            ReplicaMessage::OfferIncrement(increment) => self.take_increment_offer(from, increment, context),
+            ReplicaMessage::PullIncrement { transfer, base } => {
+                if let Some(last) = self.checkpoints.last_increment().filter(|last| last.base == base) {
+                    self.snapshot_sender.take_increment_pull((from, transfer), last.index, context);
+                    self.serve_pulls(context)
+                }
+            }
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Ballot(_) => unreachable!("it has been unwrapped"),
@@ -196,8 +203,10 @@ impl Replica {
 
     fn take_chunk(&mut self, from: NodeId, chunk: Chunk, context: &mut Context) {
         self.drop_snapshot_if_overridden();
-        if let Some(head) = self.snapshot_receiver.take_chunk(from, chunk, &mut self.checkpoints, context) {
-            self.install_if_needed(from, head, context);
+        match self.snapshot_receiver.take_chunk(from, chunk, &mut self.checkpoints, context) {
+            Some((head, None)) => self.install_if_needed(from, head, context),
+            Some((head, Some(base))) => self.add_increment(base, head, context),
+            None => {}
         }
     }
 

@@ -16,6 +16,7 @@
 //! - [`leadership`] begins and ends an incarnation. It ends early by a [`handover`], on a [`failover`], with a [`backlog`] at
 //!   the store, or when the node is [`stopping`]. [`containment`] stops a replica whose log or leader makes no sense.
 //! - A [`rescue`] comes before an incarnation, if other shards may carry this one's records.
+//! - A follower may be [`log_only`], and take its leader's checkpoints in place of applying entries.
 //! - [`reset`] replaces all of the replica's data.
 //! - [`status`] says how the replica stands, from its [`commit_history`] and its [`last_service`].
 //! - A replica writes through its node's [`flush_queue`], and starts from a [`recovered_log`].
@@ -32,6 +33,7 @@ mod follower;
 mod handover;
 mod last_service;
 mod leadership;
+mod log_only;
 mod membership;
 mod proposer;
 mod recovered_log;
@@ -57,6 +59,7 @@ use self::{
     follower::Follower,
     handover::Handover,
     last_service::LastService,
+    log_only::LogOnly,
     membership::Membership,
     proposer::Proposer,
     recovery::Recovery,
@@ -98,6 +101,7 @@ pub struct Replica {
     recovery: Recovery,
     membership: Membership,
     checkpoints: Checkpoints,
+    log_only: LogOnly,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
     vote_relay: VoteRelay,
@@ -153,6 +157,7 @@ impl Replica {
             handover: Handover::default(),
             rescue: None,
             pending_fences: PendingFences::default(),
+            log_only: LogOnly::default(),
             snapshot_sender: SnapshotSender::new(shard),
             snapshot_receiver: SnapshotReceiver::new(shard),
             vote_relay: VoteRelay::default(),
@@ -371,7 +376,9 @@ impl Replica {
             self.with_any_leader(context, |leader, context| leader.committed(commit, context));
             return;
         };
-        if self.consensus.is_leader() {
+        if self.checkpoints.is_adding_increment() {
+            // The store still lacks the rows that go with the state machine.
+        } else if self.consensus.is_leader() {
             follower.hurry_up_to(self.consensus.applicable(), self.consensus.log(), context);
             // Only now are all earlier incarnations cut, and all that survived them in the state machine.
             let is_applied = follower.given() == self.consensus.last().index && !context.store.has_rejected(self.shard);
@@ -388,15 +395,20 @@ impl Replica {
     }
 
     fn apply_as_follower(&mut self, context: &mut Context) {
+        if self.checkpoints.is_adding_increment() && !crate::mutant("apply-before-an-increment-is-saved") {
+            return;
+        }
+        let last = self.tend_log_only(context);
         // What is not applied cannot be trimmed, so a log that is too long waits for no other thread.
         if self.log_bytes() > context.most_log_bytes {
             self.state_machine(context);
         }
-        if self.following.as_ref().is_some_and(|follower| follower.is_at_hand(context.now)) {
+        let is_at_hand = self.following.as_ref().is_some_and(|follower| follower.is_at_hand(context.now));
+        if is_at_hand && !self.snapshot_receiver.is_pulling_increment() {
             self.checkpoint_if_due(context);
         }
         if let Some(follower) = &mut self.following {
-            follower.apply_up_to(self.consensus.applicable(), self.consensus.log(), context);
+            follower.apply_up_to(last, self.consensus.log(), context);
         }
     }
 
@@ -415,6 +427,7 @@ impl Replica {
                 self.snapshot_sender.move_on(context);
                 let saved = self.state_machine(context).rows.thaw();
                 context.dispose(saved);
+                self.offer_increment(context);
             }
             Some(Stored::Staging) => self.snapshot_receiver.pull_if_ready(&self.checkpoints, context),
             Some(Stored::Install) => self.finish_install(context),

@@ -30,6 +30,7 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
                 _ => continue,
             },
             Observation::Reported(Event::Leading { shard, .. }) if !has_served.insert(*shard) => "failover",
+            Observation::Reported(Event::IncrementTaken { .. }) => "increment taken",
             Observation::Reported(Event::SnapshotInstalled { .. }) => "snapshot installed",
             Observation::Reported(Event::MembersChanged { voters, suspended: None, .. }) if voters.len() % 2 == 0 => {
                 "replica added"

@@ -54,7 +54,9 @@ impl Occasion {
     fn of(output: &Output) -> Option<Occasion> {
         Some(match output {
             Output::Flush { .. } => Occasion::Flush,
-            Output::Store { change: StoreChange::Checkpoint { .. }, .. } => Occasion::Checkpoint,
+            Output::Store { change: StoreChange::Checkpoint { .. } | StoreChange::FinishIncrement { .. }, .. } => {
+                Occasion::Checkpoint
+            }
             Output::Store { change: StoreChange::InstallPieces(_) | StoreChange::FinishInstall { .. }, .. } => {
                 Occasion::SnapshotInstall
             }

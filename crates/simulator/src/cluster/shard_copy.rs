@@ -53,6 +53,22 @@ fn pieces_of(rows: &BTreeMap<Bytes, Option<Bytes>>) -> impl Iterator<Item = Byte
     rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&(false, row)))
 }
 
+/// It never moves on.
+pub(super) fn copy_of_increment(
+    changes: &BTreeMap<Bytes, Option<Bytes>>,
+    head: Bytes,
+    is_cold: bool,
+) -> Box<dyn ShardCopy> {
+    let pieces = changes.iter().map(|change| codec::encode(&(false, change))).collect();
+    Box::new(MemoryCopy {
+        pieces,
+        head,
+        feed: Rc::default(),
+        looks: is_cold.then_some(0),
+        check_health: Box::new(|| Ok(())),
+    })
+}
+
 pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
     codec::decode(&piece[1..]).expect("a piece arrives as it was sent")
 }

@@ -13,7 +13,7 @@ use tidewater_protocol::{
     StoreView, StoredFiles,
 };
 
-use super::shard_copy::{ColdBlocks, Feeds, MemoryFiles, row_in};
+use super::shard_copy::{ColdBlocks, Feeds, MemoryFiles, copy_of_increment, row_in};
 use crate::Dice;
 
 /// As in the real store, deleted rows stay in view for a while.
@@ -40,6 +40,8 @@ struct ShardStore {
     staged: Rows,
     waiting: VecDeque<StoreChange>,
     feeds: Feeds,
+    /// What the last checkpoint has changed.
+    increment: Option<Rows>,
 }
 
 /// A handle: the node reads through one clone while the simulator writes through another.
@@ -89,9 +91,11 @@ impl MemoryStore {
         let store = shards.get_mut(&shard).expect("a change was enqueued");
         match store.waiting.pop_front().expect("a change was enqueued") {
             StoreChange::Checkpoint { rows: changed, head } => {
-                change(Rc::make_mut(&mut store.visible.rows), &changed);
-                store.feeds.tell(&changed, &head);
-                (store.visible.head, store.visible.log) = (Some(head), None);
+                store.add_checkpoint(&changed, head);
+            }
+            StoreChange::FinishIncrement { head } => {
+                let changed = std::mem::take(&mut store.staged).into_iter().collect();
+                store.add_checkpoint(&changed, head);
             }
             StoreChange::SetAside { log, .. } => {
                 self.set_aside.borrow_mut().push((shard, Contents { log: Some(log), ..store.visible.clone() }));
@@ -106,7 +110,7 @@ impl MemoryStore {
             StoreChange::InstallPieces(pieces) => store.staged.extend(pieces.iter().map(|piece| row_in(piece))),
             StoreChange::FinishInstall { head } => {
                 let rows = Rc::new(std::mem::take(&mut store.staged));
-                store.feeds = Feeds::default();
+                (store.feeds, store.increment) = (Feeds::default(), None);
                 store.visible = Contents { head: Some(head), rows, ..Contents::default() };
             }
         }
@@ -189,18 +193,27 @@ impl MemoryStore {
     }
 }
 
-fn change(rows: &mut Rows, changed: &ChangedRows) {
+impl ShardStore {
+    fn add_checkpoint(&mut self, changed: &ChangedRows, head: Bytes) {
+        self.increment = Some(change(Rc::make_mut(&mut self.visible.rows), changed));
+        self.feeds.tell(changed, &head);
+        (self.visible.head, self.visible.log) = (Some(head), None);
+    }
+}
+
+/// Gives the changes that were made. As in the real store, they leave out the deletion of a row that was never saved.
+fn change(rows: &mut Rows, changed: &ChangedRows) -> Rows {
     let mut changed_last = BTreeMap::new();
     changed_last.extend(changed.iter());
-    for (&key, &value) in &changed_last {
-        if value.is_some() || rows.contains_key(key) {
-            rows.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
-        }
-    }
+    let made = changed_last.iter().filter(|&(&key, value)| value.is_some() || rows.contains_key(key));
+    let made: Rows =
+        made.map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice))).collect();
+    rows.extend(made.iter().map(|(key, value)| (key.clone(), value.clone())));
     let has_deleted = changed_last.values().any(Option::is_none);
     if has_deleted && 4 * rows.values().flatten().count() < rows.len() {
         rows.retain(|_, value| value.is_some());
     }
+    made
 }
 
 impl Store for MemoryStore {
@@ -251,6 +264,15 @@ impl Store for MemoryStore {
         let check_health = Box::new(move || store.check_health(shard));
         let is_cold = self.page_cache.borrow().is_some();
         Ok(visible.head.clone().map(|head| feeds.begin_copy(&visible.rows, head, is_cold, check_health)))
+    }
+
+    fn begin_increment(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        self.check_health(shard)?;
+        let (shards, is_cold) = (self.shards.borrow(), self.page_cache.borrow().is_some());
+        let copy = |store: &ShardStore| {
+            Some(copy_of_increment(store.increment.as_ref()?, store.visible.head.clone()?, is_cold))
+        };
+        Ok(shards.get(&shard).and_then(copy))
     }
 
     /// As if the reading after a start were quick, but never got to any damage.

@@ -24,7 +24,9 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, ReplicaCounts, Request, SECOND, ShardId, Trace};
 
-pub use self::variants::{FiveReplicas, LoggedOnce, Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
+pub use self::variants::{
+    FiveReplicas, LogOnlyFollowers, LoggedOnce, Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned,
+};
 use self::{
     bad_disks::BadDisks,
     carrying::Ambushes,
@@ -146,6 +148,7 @@ impl<W: Workload> Run<W> {
         blueprint.settings.evict_after = shape::evict_after(seed);
         blueprint.settings.log_once = logs_once || W::LOGS_ONCE;
         blueprint.settings.fails_on_defects = W::FAILS_ON_DEFECTS;
+        blueprint.settings.log_only_followers = W::HAS_LOG_ONLY_FOLLOWERS;
         if W::HAS_SHORT_TURNS {
             blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
         }

@@ -30,6 +30,9 @@ pub type FiveReplicas<W> = Variant<W, false, false, false, false, false, false, 
 /// The workload, on a cluster that logs its chains once, and with faults that aim at that.
 pub type LoggedOnce<W> = Variant<W, false, false, false, false, false, false, false, true>;
 
+/// The workload, with followers that take their leaders' checkpoints in place of applying entries.
+pub type LogOnlyFollowers<W> = Variant<W, false, false, false, false, false, false, false, false, true>;
+
 /// Adds to the conditions that `W` asks for.
 pub struct Variant<
     W,
@@ -41,6 +44,7 @@ pub struct Variant<
     const ZONES: bool = false,
     const FIVE: bool = false,
     const ONCE: bool = false,
+    const LOG_ONLY: bool = false,
 >(W);
 
 impl<
@@ -53,7 +57,8 @@ impl<
     const ZONES: bool,
     const FIVE: bool,
     const ONCE: bool,
-> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES, FIVE, ONCE>
+    const LOG_ONLY: bool,
+> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES, FIVE, ONCE, LOG_ONLY>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
@@ -62,6 +67,7 @@ impl<
     const HAS_ZONES: bool = ZONES || W::HAS_ZONES;
     const HAS_FIVE_REPLICAS: bool = FIVE || W::HAS_FIVE_REPLICAS;
     const LOGS_ONCE: bool = ONCE || W::LOGS_ONCE;
+    const HAS_LOG_ONLY_FOLLOWERS: bool = LOG_ONLY || W::HAS_LOG_ONLY_FOLLOWERS;
     const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;

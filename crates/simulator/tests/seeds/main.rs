@@ -3,6 +3,8 @@
 #[cfg(feature = "slow")]
 mod five_replicas;
 #[cfg(feature = "slow")]
+mod log_only;
+#[cfg(feature = "slow")]
 mod logged_once;
 mod new_fields;
 mod releases;

@@ -8,7 +8,7 @@
 use std::{
     iter,
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         mpsc::{self, Sender},
     },
 };
@@ -126,12 +126,22 @@ impl Export {
     /// `None` for a shard that was never saved, or if no thread can be started. `on_ready` is called once there is a piece,
     /// after [`is_ready`](Self::is_ready) has found none.
     pub fn of(snapshot: &Snapshot, on_ready: impl Fn() + Send + 'static) -> Option<Export> {
+        Export::of_runs(snapshot, &snapshot.runs, on_ready)
+    }
+
+    /// Like [`of`](Self::of), but only what the last checkpoint has added. `None` too if that is not known, or has been merged.
+    pub fn of_increment(snapshot: &Snapshot, on_ready: impl Fn() + Send + 'static) -> Option<Export> {
+        let runs: Option<Vec<_>> = snapshot.increment.as_ref()?.iter().map(Weak::upgrade).collect();
+        Export::of_runs(snapshot, &runs?, on_ready)
+    }
+
+    fn of_runs(snapshot: &Snapshot, chosen: &[Arc<Run>], on_ready: impl Fn() + Send + 'static) -> Option<Export> {
         let head = snapshot.head.clone()?;
         let (runs, to_read) = mpsc::channel();
         let pieces = ReadAhead::start(PIECES_AHEAD, || to_read.into_iter().flat_map(pieces_of_run), on_ready).ok()?;
         let next_checkpoint = snapshot.next_checkpoint.clone();
         let mut export = Export { runs, pieces, unfinished_runs: 0, next_checkpoint, head, unsent_bytes: 0 };
-        snapshot.runs.iter().for_each(|run| export.add(run.clone()));
+        chosen.iter().for_each(|run| export.add(run.clone()));
         Some(export)
     }
 

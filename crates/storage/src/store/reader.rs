@@ -66,6 +66,13 @@ impl Reader {
     }
 }
 
+impl Reader {
+    fn copy(&self, shard: ShardId, export: impl FnOnce(&Snapshot) -> Option<Export>) -> Option<Box<dyn ShardCopy>> {
+        let export = export(self.published.load().get(&shard)?)?;
+        Some(Box::new(OutgoingCopy { shard, export, reader: self.clone() }))
+    }
+}
+
 impl Store for Reader {
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let published = self.published.load();
@@ -99,8 +106,11 @@ impl Store for Reader {
     }
 
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
-        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot, self.on_ready(shard)));
-        Ok(export.map(|export| Box::new(OutgoingCopy { shard, export, reader: self.clone() }) as _))
+        Ok(self.copy(shard, |snapshot| Export::of(snapshot, self.on_ready(shard))))
+    }
+
+    fn begin_increment(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        Ok(self.copy(shard, |snapshot| Export::of_increment(snapshot, self.on_ready(shard))))
     }
 
     fn claim_room_for_copy(&self, shard: ShardId) -> Option<Box<dyn Send>> {

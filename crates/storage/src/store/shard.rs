@@ -181,15 +181,29 @@ impl ShardStore {
     }
 
     pub fn checkpoint(&mut self, rows: &ChangedRows, head: Bytes) -> Result<(), Fault> {
-        let mut runs = self.snapshot.runs.clone();
-        let deletions = Deletions::over(runs.clone(), rows.deletions() as u64, rows.len() as u64);
+        let deletions = Deletions::over(self.snapshot.runs.clone(), rows.deletions() as u64, rows.len() as u64);
         let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, deletions);
         sorted(rows).try_for_each(|entry| writer.write(entry))?;
         self.waste.note_change(rows.bytes() as u64 + writer.deletions.hidden_bytes);
-        let (run, told) = (Arc::new(writer.finish()?), self.snapshot.next_checkpoint.clone());
-        runs.push(run.clone());
-        let next = NextCheckpoint::default();
-        self.commit(Snapshot::new(Some(head.clone()), runs, next.clone()), Vec::new())?;
+        self.add_run(writer.finish()?, head)
+    }
+
+    /// For a checkpoint that another replica has written. It has one run, or none if it changed no row.
+    pub fn add_increment(&mut self, mut runs: Vec<Run>, head: Bytes) -> Result<(), Fault> {
+        let run = runs.pop().unwrap_or_else(|| Run::new(vec![], true));
+        if !runs.is_empty() {
+            return Err(Fault::Damage("an increment has several runs".into()));
+        }
+        self.waste.note_change(run.entry_bytes());
+        self.add_run(run, head)
+    }
+
+    fn add_run(&mut self, run: Run, head: Bytes) -> Result<(), Fault> {
+        let (run, told, next) = (Arc::new(run), self.snapshot.next_checkpoint.clone(), NextCheckpoint::default());
+        let runs = self.snapshot.runs.iter().chain([&run]).cloned().collect();
+        let mut snapshot = Snapshot::new(Some(head.clone()), runs, next.clone());
+        snapshot.increment = Some(Vec::from_iter((!run.is_empty()).then(|| Arc::downgrade(&run))));
+        self.commit(snapshot, Vec::new())?;
         told.tell(run, head, next);
         self.forget_put_back()
     }
@@ -214,7 +228,9 @@ impl ShardStore {
         self.last_merged = Some(Instant::now());
         let replaced = runs.splice(inputs, [Arc::new(merged)]).collect();
         let (head, next) = (self.snapshot.head.clone(), self.snapshot.next_checkpoint.clone());
-        let committed = self.commit(Snapshot::new(head, runs, next), replaced);
+        let mut snapshot = Snapshot::new(head, runs, next);
+        snapshot.increment = self.snapshot.increment.clone();
+        let committed = self.commit(snapshot, replaced);
         let fewer = count - self.snapshot.runs.len();
         self.merges[place..].iter_mut().for_each(|it| it.inputs = it.inputs.start - fewer..it.inputs.end - fewer);
         committed

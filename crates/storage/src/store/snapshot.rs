@@ -1,6 +1,9 @@
 //! A shard's whole saved state at one moment, and the manifest that names it on disk.
 
-use std::{fs, io, iter, sync::Arc};
+use std::{
+    fs, io, iter,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -24,6 +27,8 @@ pub struct Snapshot {
     /// Oldest first. A newer run's entry hides an older one's.
     pub runs: Vec<Arc<Run>>,
     pub next_checkpoint: NextCheckpoint,
+    /// The run of the checkpoint that gave it its head, if that changed any row. It is not known after a start or an install.
+    pub increment: Option<Vec<Weak<Run>>>,
     screens: Screens,
 }
 
@@ -37,7 +42,7 @@ struct Manifest {
 
 impl Snapshot {
     pub fn new(head: Option<Bytes>, runs: Vec<Arc<Run>>, next_checkpoint: NextCheckpoint) -> Snapshot {
-        Snapshot { head, runs, next_checkpoint, screens: Screens::default() }
+        Snapshot { head, runs, next_checkpoint, increment: None, screens: Screens::default() }
     }
 
     pub fn bytes(&self) -> u64 {

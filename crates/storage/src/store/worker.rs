@@ -90,7 +90,9 @@ impl Worker {
     /// A checkpoint that has no room waits for a merge to end, and holds no thread meanwhile.
     fn next_change(&mut self) -> Option<StoreChange> {
         let has_room = self.is_damaged || !self.store.as_ref().is_some_and(ShardStore::is_crowded);
-        self.waiting.pop_front_if(|change| has_room || !matches!(change, StoreChange::Checkpoint { .. }))
+        self.waiting.pop_front_if(|change| {
+            has_room || !matches!(change, StoreChange::Checkpoint { .. } | StoreChange::FinishIncrement { .. })
+        })
     }
 
     /// Damage is the one shard's trouble. Only a disk that refuses ends the store.
@@ -126,7 +128,7 @@ impl Worker {
         };
         let newest_item = || shared.folder.set_aside.newest(&item_name(self.shard));
         match change {
-            StoreChange::Checkpoint { .. } if self.is_damaged => {}
+            StoreChange::Checkpoint { .. } | StoreChange::FinishIncrement { .. } if self.is_damaged => {}
             StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head)?,
             // A stranded log is set aside at each start.
             StoreChange::SetAside { log, .. } if newest_item().is_some_and(|it| store.is_copied_to(&it, &log)) => {}
@@ -155,6 +157,9 @@ impl Worker {
                 let mut staging = self.staging.take().expect(BEGUN);
                 staging.add_pieces(pieces)?;
                 self.staging = Some(staging);
+            }
+            StoreChange::FinishIncrement { head } => {
+                store.add_increment(self.staging.take().expect(BEGUN).finish()?, head)?
             }
             StoreChange::FinishInstall { head } => {
                 store.install(self.staging.take().expect(BEGUN).finish()?, head)?;

@@ -52,6 +52,31 @@ fn a_copy_has_the_very_bytes_of_each_table_and_survives_a_restart() {
 }
 
 #[test]
+fn increments_add_up_to_the_senders_rows_on_a_checkpoint_of_the_receivers_own_and_survive_a_restart() {
+    let (source, target) = (tempdir().unwrap(), tempdir().unwrap());
+    let (mut from, mut to) = (Host::start(source.path()), Host::start(target.path()));
+    from.checkpoint("first", &[("bed", Some("free"))]);
+    from.checkpoint("base", &[("seat", Some("held"))]);
+    to.checkpoint("base", &[("bed", Some("free")), ("seat", Some("held"))]);
+    let changes: [&[_]; 3] =
+        [&[("bed", None), ("car", Some("hired")), ("never", None)], &[], &[("seat", Some("sold"))]];
+    for (number, rows) in changes.into_iter().enumerate() {
+        from.checkpoint(&number.to_string(), rows);
+        to.change(SHARD, StoreChange::BeginInstall);
+        let mut increment = from.disk.reader().begin_increment(SHARD).unwrap().expect("nothing has been merged");
+        send(&mut *increment, usize::MAX, &mut to);
+        to.change(SHARD, StoreChange::FinishIncrement { head: increment.head() });
+        assert_eq!(describe(to.view("")), describe(from.view("")));
+    }
+    drop(to);
+
+    let restarted = Host::start(target.path());
+    assert_eq!(describe(restarted.view("")), describe(from.view("")));
+    assert_eq!(tables(target.path()).len(), 3);
+    assert!(restarted.disk.reader().begin_increment(SHARD).unwrap().is_none());
+}
+
+#[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_copy_that_moves_on_from_checkpoint_to_checkpoint_adds_up_to_the_last_though_merges_remove_its_tables() {
     let (source, target) = (tempdir().unwrap(), tempdir().unwrap());

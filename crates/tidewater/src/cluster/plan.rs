@@ -77,6 +77,8 @@ pub struct Tuning {
     #[serde(default)]
     pub log_once: bool,
     #[serde(default)]
+    pub log_only_followers: bool,
+    #[serde(default)]
     pub no_timelines: bool,
     #[serde(default)]
     pub fail_on_defect: bool,
@@ -244,6 +246,7 @@ impl Tuning {
             cors_origins: if self.cors_origins.is_empty() { fallback.cors_origins } else { self.cors_origins },
             no_speculation: self.no_speculation || fallback.no_speculation,
             log_once: self.log_once || fallback.log_once,
+            log_only_followers: self.log_only_followers || fallback.log_only_followers,
             no_timelines: self.no_timelines || fallback.no_timelines,
             fail_on_defect: self.fail_on_defect || fallback.fail_on_defect,
             keep_values: self.keep_values || fallback.keep_values,
@@ -266,6 +269,7 @@ impl Tuning {
             is_retention_given: self.retention_hours.is_some() && !self.is_retention_inherited,
             speculate: !self.no_speculation,
             log_once: self.log_once,
+            log_only_followers: self.log_only_followers,
             timelines: !self.no_timelines,
             fails_on_defects: self.fail_on_defect,
             keeps_values: self.keep_values,

@@ -68,6 +68,9 @@ pub struct UpArgs {
     /// Save a chain's steps in the log of the shard that has its barrier. It takes fewer writes, but a failover then waits for other shards
     #[arg(long, conflicts_with = "no_speculation")]
     pub log_once: bool,
+    /// Send a busy shard's checkpoints to its followers, which then apply nothing. It takes less CPU, but more network, and a failover takes longer
+    #[arg(long, conflicts_with = "log_once")]
+    pub log_only_followers: bool,
     /// Time no workflow. There are then no timelines, stages or traces
     #[arg(long)]
     pub no_timelines: bool,
@@ -115,6 +118,7 @@ impl UpArgs {
             cors_origins: self.cors_origins.clone(),
             no_speculation: self.no_speculation,
             log_once: self.log_once,
+            log_only_followers: self.log_only_followers,
             no_timelines: self.no_timelines,
             fail_on_defect: self.fail_on_defect,
             keep_values: self.keep_values,

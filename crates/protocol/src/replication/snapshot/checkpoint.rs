@@ -12,6 +12,7 @@ use crate::{
     context::Context,
     door,
     log::EntryId,
+    message::Increment,
     replication::consensus::Consensus,
     state_machine::{Head, StateMachine},
 };
@@ -34,6 +35,10 @@ pub struct Checkpoints {
     /// The indexes of the last two checkpoints on disk.
     saved: [u64; 2],
     due: Micros,
+    /// Whether the last one had a good part of the work that brings one forward.
+    was_last_large: bool,
+    /// The index of an increment that the store has been given, and has yet to save.
+    increment: Option<u64>,
 }
 
 /// A change that the store has been asked to make.
@@ -60,6 +65,8 @@ impl Checkpoints {
             unanswered: VecDeque::new(),
             saved: [index; 2],
             due,
+            was_last_large: false,
+            increment: None,
         }
     }
 
@@ -78,6 +85,33 @@ impl Checkpoints {
 
     pub fn saved_index(&self) -> u64 {
         self.saved[1]
+    }
+
+    /// That of the last checkpoint that the store has been given.
+    pub fn given_index(&self) -> u64 {
+        self.given_index
+    }
+
+    pub fn was_last_large(&self) -> bool {
+        self.was_last_large
+    }
+
+    /// What the last checkpoint on disk has added, if this replica has seen it saved.
+    pub fn last_increment(&self) -> Option<Increment> {
+        let [base, index] = self.saved;
+        (base < index).then_some(Increment { base, index })
+    }
+
+    /// Has the store save the staged rows and this `head` as the next checkpoint.
+    pub fn add_increment(&mut self, head: Bytes, index: u64, consensus: &Consensus, context: &mut Context) {
+        let logged = consensus.log().appended_bytes();
+        (self.given, self.given_index, self.increment) = (head.clone(), index, Some(index));
+        (self.due, self.logged) = (Checkpoints::next_due(context), logged);
+        self.ask(Stored::Checkpoint { index, logged }, StoreChange::FinishIncrement { head }, context);
+    }
+
+    pub fn is_adding_increment(&self) -> bool {
+        self.increment.is_some()
     }
 
     /// The bytes that have been logged since the store was given a checkpoint, if there is one that it has yet to save.
@@ -125,9 +159,8 @@ impl Checkpoints {
         let logged = consensus.log().appended_bytes();
         let most = (context.most_log_bytes / 2).max(self.given.len() / 2);
         let is_log_long = logged.saturating_sub(self.logged) > most;
-        let is_due =
-            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.checkpoint_rows();
-        if is_due
+        let changes = state_machine.rows.changes();
+        if (is_log_long || changes >= context.checkpoint_rows() || context.now >= self.due)
             && state_machine.head.last.index > self.given_index
             && !state_machine.rows.is_frozen()
             && !context.store.has_failed()
@@ -139,6 +172,7 @@ impl Checkpoints {
             };
             self.uncommitted = Some((state_machine.head.last, state_machine.rows.freeze(&mut context.store), head));
             (self.due, self.logged) = (Checkpoints::next_due(context), logged);
+            self.was_last_large = is_log_long || changes >= context.checkpoint_rows().div_ceil(4);
         }
     }
 
@@ -158,6 +192,7 @@ impl Checkpoints {
         let stored = self.unanswered.pop_front()?;
         if let Stored::Checkpoint { index, .. } = stored {
             self.saved = [self.saved[1], index];
+            self.increment.take_if(|increment| *increment == index);
         }
         Some(stored)
     }

@@ -23,8 +23,7 @@ pub struct SnapshotReceiver {
 
 struct Pulling {
     from: NodeId,
-    /// In which the checkpoint was offered.
-    term: Incarnation,
+    kind: Kind,
     transfer: u64,
     next: u64,
     /// The checkpoint that the chunks so far began with.
@@ -37,10 +36,37 @@ struct Pulling {
     /// How long to wait before asking again. Each repeat puts another copy of the chunk on the link, so it doubles this.
     patience: Micros,
     progressed: Micros,
-    _room: Box<dyn Send>,
+}
+
+enum Kind {
+    /// A whole checkpoint, which was offered in this term.
+    Copy { term: Incarnation, _room: Box<dyn Send> },
+    /// What the checkpoint after this one adds to it.
+    Increment { base: u64 },
 }
 
 impl Pulling {
+    fn new(from: NodeId, kind: Kind, context: &mut Context) -> Pulling {
+        Pulling {
+            from,
+            kind,
+            transfer: context.random.u64(..),
+            next: 0,
+            index: None,
+            joiner: Joiner::default(),
+            asked: None,
+            first_asked: None,
+            last_took: 0,
+            patience: context.settings.election_span(),
+            progressed: context.now,
+        }
+    }
+
+    /// `None` for a copy.
+    fn base(&self) -> Option<u64> {
+        if let Kind::Increment { base } = self.kind { Some(base) } else { None }
+    }
+
     /// A checkpoint holds only what is committed, so a former leader's is as good as any.
     fn outlasts_its_leader(&self, now: Micros) -> bool {
         now - self.progressed < 2 * CHUNK_TIME
@@ -85,33 +111,59 @@ impl SnapshotReceiver {
         checkpoints: &mut Checkpoints,
         context: &mut Context,
     ) {
+        self.drop_increment();
         let is_free = self.pulling.as_ref().is_none_or(|it| it.from != from && !it.outlasts_its_leader(context.now));
         // A store that is slow enough to stall a transfer would be asked to begin one after another.
         if !is_free || checkpoints.unanswered() > 0 {
             return;
         }
         let Some(room) = context.store.claim_room_for_copy(self.shard) else { return };
-        self.pulling = Some(Pulling {
-            from,
-            term,
-            transfer: context.random.u64(..),
-            next: 0,
-            index: None,
-            joiner: Joiner::default(),
-            asked: None,
-            first_asked: None,
-            last_took: 0,
-            patience: context.settings.election_span(),
-            progressed: context.now,
-            _room: room,
-        });
+        self.pulling = Some(Pulling::new(from, Kind::Copy { term, _room: room }, context));
         checkpoints.stage(StoreChange::BeginInstall, context);
+    }
+
+    /// Says whether it has begun to. It waits for the store to make all earlier changes.
+    pub fn pull_increment(
+        &mut self,
+        from: NodeId,
+        base: u64,
+        checkpoints: &mut Checkpoints,
+        context: &mut Context,
+    ) -> bool {
+        let is_free = self.pulling.is_none() && checkpoints.unanswered() == 0;
+        if is_free {
+            self.pulling = Some(Pulling::new(from, Kind::Increment { base }, context));
+            checkpoints.stage(StoreChange::BeginInstall, context);
+        }
+        is_free
+    }
+
+    pub fn is_pulling(&self) -> bool {
+        self.pulling.is_some()
+    }
+
+    pub fn is_pulling_increment(&self) -> bool {
+        self.pulling.as_ref().is_some_and(|it| it.base().is_some())
+    }
+
+    pub fn drop_increment(&mut self) {
+        self.pulling.take_if(|it| it.base().is_some());
+    }
+
+    /// For when the sender has saved another checkpoint, and so no longer begins to send the one before.
+    pub fn drop_unanswered_increment(&mut self) {
+        self.pulling.take_if(|it| it.base().is_some() && it.next == 0);
+    }
+
+    /// The store is about to take them in.
+    pub fn keep_staged_rows(&mut self) {
+        self.has_staged = false;
     }
 
     /// Gives up a copy if an override `may_follow` the term in which it was offered. The checkpoint may hold what was given
     /// up, and would replace a log that holds what has been acknowledged since.
     pub fn drop_if_overridden(&mut self, may_follow: impl Fn(Incarnation) -> bool) {
-        self.pulling.take_if(|it| may_follow(it.term));
+        self.pulling.take_if(|it| matches!(it.kind, Kind::Copy { term, .. } if may_follow(term)));
     }
 
     /// The next chunk travels while the store writes the last.
@@ -122,18 +174,23 @@ impl SnapshotReceiver {
             pulling.asked = Some(context.now);
             pulling.first_asked.get_or_insert(context.now);
             let Pulling { from, transfer, next: number, last_took, .. } = *pulling;
-            context.send_to_replica(from, self.shard, ReplicaMessage::Pull { transfer, number, last_took });
+            // A first pull of the other kind would begin a whole copy.
+            let message = match pulling.base().filter(|_| number == 0) {
+                Some(base) => ReplicaMessage::PullIncrement { transfer, base },
+                None => ReplicaMessage::Pull { transfer, number, last_took },
+            };
+            context.send_to_replica(from, self.shard, message);
         }
     }
 
-    /// Stages the chunk's pieces. After the last chunk, gives the checkpoint's metadata.
+    /// Stages the chunk's pieces. After the last chunk, gives the checkpoint's metadata, and the base of an increment.
     pub fn take_chunk(
         &mut self,
         from: NodeId,
         chunk: Chunk,
         checkpoints: &mut Checkpoints,
         context: &mut Context,
-    ) -> Option<Bytes> {
+    ) -> Option<(Bytes, Option<u64>)> {
         let is_next = |it: &&mut Pulling| (it.from, it.transfer, it.next) == (from, chunk.transfer, chunk.number);
         let pulling = self.pulling.as_mut().filter(is_next)?;
         if *pulling.index.get_or_insert(chunk.index) != chunk.index {
@@ -144,14 +201,14 @@ impl SnapshotReceiver {
         pulling.last_took = pulling.first_asked.take().map_or(0, |asked| context.now - asked);
         pulling.patience = (2 * pulling.last_took).min(2 * CHUNK_TIME).max(context.settings.election_span());
         (pulling.next, pulling.asked, pulling.progressed) = (chunk.number + 1, None, context.now);
-        let (pieces, head) = pulling.joiner.add(chunk.contents);
+        let ((pieces, head), base) = (pulling.joiner.add(chunk.contents), pulling.base());
         if !pieces.is_empty() {
             self.has_staged = true;
             checkpoints.stage(StoreChange::InstallPieces(pieces), context);
         }
         self.pulling.take_if(|_| head.is_some());
         self.pull_if_ready(checkpoints, context);
-        head
+        Some((head?, base))
     }
 
     /// Has the store swap in the staged rows and this metadata.

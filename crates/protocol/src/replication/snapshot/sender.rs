@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{CHUNK_TIME, chunks::Splitter, has_stalled};
 use crate::{
-    Event, Incarnation, Micros, NodeId, ShardId,
+    Event, Incarnation, Micros, NodeId, ShardCopy, ShardId,
     context::{Context, Share},
     log::EntryId,
     message::{Chunk, ReplicaMessage},
@@ -22,6 +22,8 @@ pub struct SnapshotSender {
 
 struct Sending {
     splitter: Splitter,
+    /// Its receiver has all of the log, and needs nothing kept for it.
+    is_increment: bool,
     /// Of the checkpoint that the copy has moved on to.
     index: u64,
     /// How large the copy was when it began.
@@ -43,6 +45,25 @@ struct Sending {
 }
 
 impl Sending {
+    fn new(copy: Box<dyn ShardCopy>, transfer: u64, context: &mut Context) -> Option<Sending> {
+        let (EntryId { index, .. }, _) = Head::peek(&copy.head()).ok()?;
+        let size = Share::least_of(context.settings.chunk_bytes);
+        Some(Sending {
+            first_bytes: copy.unsent_bytes(),
+            splitter: Splitter::new(copy),
+            is_increment: false,
+            index,
+            transfer,
+            first_index: index,
+            share: Some(context.transfers.join()),
+            last_chunk: None,
+            wanted: Some(size),
+            sent_at_commit: None,
+            size,
+            progressed: context.now,
+        })
+    }
+
     /// For the next chunk, which has just been asked for. `None` after the last.
     fn next_size(&self, took: Micros, context: &Context) -> Option<usize> {
         let most = context.settings.chunk_bytes;
@@ -96,11 +117,16 @@ impl SnapshotSender {
     }
 
     pub(super) fn oldest_being_sent(&self) -> u64 {
-        self.sending.values().map(|sending| sending.index).min().unwrap_or(u64::MAX)
+        self.sending
+            .values()
+            .filter(|sending| !sending.is_increment)
+            .map(|sending| sending.index)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     pub(super) fn is_sending_to(&self, node: NodeId) -> bool {
-        self.sending.contains_key(&node)
+        self.sending.get(&node).is_some_and(|sending| !sending.is_increment)
     }
 
     pub fn keep_sending(&mut self, to: NodeId, transfer: u64, now: Micros) {
@@ -130,25 +156,24 @@ impl SnapshotSender {
                 }
             }
             None if number == 0 => {
-                let Some(copy) = context.store.begin_copy(self.shard) else { return };
-                let Ok((EntryId { index, .. }, _)) = Head::peek(&copy.head()) else { return };
-                let size = Share::least_of(context.settings.chunk_bytes);
-                let sending = Sending {
-                    first_bytes: copy.unsent_bytes(),
-                    splitter: Splitter::new(copy),
-                    index,
-                    transfer,
-                    first_index: index,
-                    share: Some(context.transfers.join()),
-                    last_chunk: None,
-                    wanted: Some(size),
-                    sent_at_commit: None,
-                    size,
-                    progressed: context.now,
-                };
-                self.sending.insert(from, sending);
+                let copy = context.store.begin_copy(self.shard);
+                self.sending.extend(copy.and_then(|copy| Some((from, Sending::new(copy, transfer, context)?))));
             }
             None => {}
+        }
+    }
+
+    /// The first pull of an increment. The store gives only that of its last checkpoint, which must be the one at `index`.
+    pub fn take_increment_pull(&mut self, (from, transfer): (NodeId, u64), index: u64, context: &mut Context) {
+        match self.sending.get(&from) {
+            Some(sending) if sending.transfer == transfer => self.take_pull(from, transfer, 0, 0, context),
+            Some(sending) if !sending.is_increment => {}
+            _ => {
+                let sending =
+                    context.store.begin_increment(self.shard).and_then(|it| Sending::new(it, transfer, context));
+                let sending = sending.filter(|sending| sending.index == index);
+                self.sending.extend(sending.map(|sending| (from, Sending { is_increment: true, ..sending })));
+            }
         }
     }
 
@@ -170,7 +195,7 @@ impl SnapshotSender {
     pub fn move_on(&mut self, context: &mut Context) {
         let most_growth = context.settings.retained_log_bytes.max(64 * context.settings.chunk_bytes) as u64;
         self.sending.retain(|&to, sending| {
-            let Some(copy) = &mut sending.splitter.copy else { return true };
+            let Some(copy) = sending.splitter.copy.as_mut().filter(|_| !sending.is_increment) else { return true };
             if copy.unsent_bytes() > sending.first_bytes + most_growth {
                 context.report(Event::SnapshotOutrun { shard: self.shard, to });
                 return false;

@@ -20,20 +20,16 @@ fn confirm(state: &mut State, Paid { seats, amount, .. }: Paid) -> Result<Bookin
 }
 
 fn booking_code(run: RunId) -> Id {
-    let mut code = String::with_capacity(CODE_BYTES);
-    append_booking_code(run, &mut code);
-    code.as_str().into()
+    with_booking_code(run, |code| code.into())
 }
-
-/// The most letters that a booking code has.
-pub(super) const CODE_BYTES: usize = 4 + 16 + 17;
 
 /// Spells out the run's id, so codes are unique with no shared counter and no luck. Each of the id's three numbers is
 /// written in base 16, with its last digit from a second alphabet, so a code can be read back in only one way.
-pub(super) fn append_booking_code(RunId { home, incarnation, serial }: RunId, text: &mut String) {
+pub(super) fn with_booking_code<T>(RunId { home, incarnation, serial }: RunId, borrower: impl FnOnce(&str) -> T) -> T {
     const MORE: &[u8; 16] = b"23456789ABCDEFGH";
     const LAST: &[u8; 16] = b"JKLMNPQRSTUVWXYZ";
-    let (mut code, mut length) = ([0; CODE_BYTES.next_multiple_of(16)], 0);
+    // The longest has 37 letters, and whole words are the quickest to check.
+    let (mut code, mut length) = ([0; 48], 0);
     // The offset makes every code at least six characters long.
     for mut number in [home.0.into(), incarnation.into(), u128::from(serial) + 0x1000] {
         while number >= 16 {
@@ -42,7 +38,7 @@ pub(super) fn append_booking_code(RunId { home, incarnation, serial }: RunId, te
         }
         (code[length], length) = (LAST[number as usize], length + 1);
     }
-    text.push_str(str::from_utf8(&code).map(|all| &all[..length]).expect("both alphabets are ASCII"));
+    borrower(&str::from_utf8(&code).expect("both alphabets are ASCII")[..length])
 }
 
 #[cfg(test)]

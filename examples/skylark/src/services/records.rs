@@ -5,17 +5,19 @@
 
 use tidewater::{RowName, State};
 
-use super::confirmation::{CODE_BYTES, append_booking_code};
+use super::confirmation::with_booking_code;
 
 /// No id has it.
 const SEPARATOR: &str = "/";
 
 pub(super) fn record_name(state: &State, checkout: &str) -> String {
-    let mut name = String::with_capacity(checkout.len() + SEPARATOR.len() + CODE_BYTES);
-    name.push_str(checkout);
-    name.push_str(SEPARATOR);
-    append_booking_code(state.step().expect("only a workflow keeps records").run, &mut name);
-    name
+    with_booking_code(state.step().expect("only a workflow keeps records").run, |code| {
+        let mut name = String::with_capacity(checkout.len() + SEPARATOR.len() + code.len());
+        name.push_str(checkout);
+        name.push_str(SEPARATOR);
+        name.push_str(code);
+        name
+    })
 }
 
 /// For a step whose key is the checkout's id, which the name then need not repeat.

@@ -19,6 +19,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [direct-starts](direct-starts.md) | Starts with no task; what a wake-up costs the ingress, and why pacing it was not kept |
 | [rows](rows.md) | How an action is logged, held and settled |
+| [cost-by-stage](cost-by-stage.md) | One profile by stage, what a third round of trimming gave, and followers that only log |
 | [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |
 | [speculation-bound](speculation-bound.md) | Why late commits still stop a leader, and a patch that bounds them by bytes |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |

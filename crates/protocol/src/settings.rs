@@ -31,7 +31,7 @@ pub struct Settings {
     /// On a node with few replicas, each waits for its share of this many instead, up to eight times as long. Larger
     /// checkpoints are merged fewer times.
     pub node_checkpoint_rows: usize,
-    /// Whether the followers of a busy shard take their leader's checkpoints as files, and apply no entries. That spares a few
+    /// Whether the followers of a busy shard take their leader's checkpoints as files, and apply no entries. That spares 5 to 8
     /// per cent of the CPU, and is off because a failover must first apply the log, and the network carries more. Turn it on where
     /// cores are what limits a cluster. See `journal/cost-by-stage.md`.
     pub log_only_followers: bool,

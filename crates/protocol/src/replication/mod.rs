@@ -395,7 +395,7 @@ impl Replica {
     }
 
     fn apply_as_follower(&mut self, context: &mut Context) {
-        if self.checkpoints.is_adding_increment() && !crate::mutant("apply-before-an-increment-is-saved") {
+        if self.checkpoints.is_adding_increment() {
             return;
         }
         let last = self.tend_log_only(context);

@@ -127,7 +127,9 @@ test("a scenario is crashed after each step, and its state counts once", async (
     assert.deepEqual([await twin.run(buy, "ada"), new Set(outside).size], [[1, "real", 2], 1]);
     charges.push(outside.length);
   });
-  assert.deepEqual([crashes.length, charges], [6, [1, 1, 1, 2, 2, 1, 1]]);
+  // A crash of the nodes after the next step loses the charge's result too, unless its flush has ended by then.
+  assert.ok([1, 2].includes(charges.splice(5, 1)[0]));
+  assert.deepEqual([crashes.length, charges], [6, [1, 1, 1, 2, 2, 1]]);
 });
 
 test("the crash that breaks a scenario is named", async () => {

@@ -245,16 +245,20 @@ impl World {
         }
     }
 
-    /// The worker dials again by itself, and has then forgotten its runs.
+    /// The worker dials again by itself, and has then forgotten its runs. Nodes lose the answer that they have just taken.
     fn crash(&mut self, victim: Victim) {
         if victim == Victim::Nodes {
+            self.cluster.nodes().into_iter().for_each(|node| self.cluster.hold_flushes(node));
             self.pass(MILLISECOND);
         }
         let to_nodes = self.connections.iter().filter(|(_, it)| it.node.is_some());
         Vec::from_iter(to_nodes.map(|(&number, _)| number)).into_iter().for_each(|number| self.close(number));
         if victim == Victim::Nodes {
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node));
-            self.cluster.nodes().into_iter().for_each(|node| self.cluster.restart(node));
+            for node in self.cluster.nodes() {
+                self.cluster.release_flushes(node);
+                self.cluster.restart(node);
+            }
             self.await_leaders();
         }
     }

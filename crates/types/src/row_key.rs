@@ -173,6 +173,11 @@ pub fn is_nested(row: &[u8]) -> bool {
     row.iter().fold(false, |found, &byte| found | (byte == NESTING))
 }
 
+/// What the keys of all rows of this row's table begin with.
+pub fn table_part(row: &[u8]) -> &[u8] {
+    row.split_inclusive(|&byte| byte == Kind::Table as u8).next().unwrap_or(row)
+}
+
 /// The flat key that a nested one begins with, and the slot of the nested row. `None` for a flat key.
 #[inline]
 pub fn flat_part(row: &[u8]) -> Option<(&[u8], Slot)> {

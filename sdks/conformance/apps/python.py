@@ -96,6 +96,7 @@ Person = NewPerson if BUILD == "new" else OldPerson
 store, late = Service("store"), Service("late")
 totals, late_totals = store.value("totals", int), late.value("totals", int)
 rows = store.table("rows", unchecked=True)
+fleeting = store.table("fleeting", int, lifetime=2)
 ratios, people = store.value("ratios", float), store.value("people", Person)
 rooms, seats = store.counter("rooms"), store.pool("seats")
 
@@ -155,6 +156,10 @@ async def act(state, operation):
             return [await act(state, it) for it in operations]
         case ["key"]:
             return state.key
+        case ["set-fleeting", value]:
+            return state.set(fleeting["row"], value)
+        case ["get-fleeting"]:
+            return await state.get(fleeting["row"])
         case ["get", row]:
             return await state.get(rows[row])
         case ["set", row, value]:

@@ -77,6 +77,7 @@ const Person = z.object({
 const [store, late] = [service("store"), service("late")];
 const [totals, lateTotals] = [store.value("totals"), late.value("totals")];
 const rows = store.table("rows", { unchecked: true });
+const fleeting = store.table("fleeting", { lifetimeMs: 2000 });
 const [ratios, people] = [store.value("ratios"), store.value("people", Person)];
 const [rooms, seats] = [store.counter("rooms"), store.pool("seats")];
 
@@ -108,6 +109,8 @@ store.handler(
   "act",
   interpreter({
     key: (state) => state.key,
+    "set-fleeting": (state, value) => state.set(fleeting.at("row"), value) ?? null,
+    "get-fleeting": async (state) => (await state.get(fleeting.at("row"))) ?? null,
     get: async (state, row) => (await state.get(rows.at(row))) ?? null,
     set: (state, row, value) => state.set(rows.at(row), value) ?? null,
     delete: (state, row) => state.delete(rows.at(row)) ?? null,

@@ -8,6 +8,7 @@ from harness.app import Run
 from harness.outside import HANG_UP
 from harness.programs import ClientError
 from harness.scripts import SIGNAL, act, add, call, chain, seq
+from harness.waiting import eventually
 
 HOUR = 3_600_000
 
@@ -24,6 +25,14 @@ def test_a_step_reads_its_own_writes_and_deletions(app, key, other):
     steps = ["key"], ["get", "a"], ["set", "a", 1], ["set", "b", 2], ["get", "a"], ["delete", "a"], ["get", "a"]
     assert app.run(act(key, *steps)) == [key, None, None, None, 1, None, None]
     assert app.run(seq(act(key, ["get", "a"], ["get", "b"]), act(other, ["get", "b"]))) == [[None, 2], [None]]
+
+
+def test_a_row_is_deleted_after_its_tables_lifetime_and_no_other_is(app, key):
+    began = time.monotonic()
+    assert app.run(act(key, ["set-fleeting", 7], ["set", "a", 1], ["get-fleeting"])) == [None, None, 7]
+    assert eventually(lambda: app.run(act(key, ["get-fleeting"])), lambda found: found != [7]) == [None]
+    assert time.monotonic() - began >= 2
+    assert app.run(act(key, ["get", "a"])) == [1]
 
 
 def test_concurrent_steps_on_one_row_each_count_once(app, key):

@@ -18,6 +18,7 @@ tagged! {
         "get" => Get { table: Text<'a>, row: Option<Text<'a>> },
         "set" => Set { table: Text<'a>, row: Option<Text<'a>>, value: Value<'a> },
         "delete" => Delete { table: Text<'a>, row: Option<Text<'a>> },
+        "lifetime" => Lifetime { table: Text<'a>, row: Option<Text<'a>>, seconds: u32 },
         "take" => Take { counter: Text<'a>, row: Option<Text<'a>>, amount: Amount, limit: Amount, fits: bool },
         "give-back" => GiveBack { counter: Text<'a>, row: Option<Text<'a>>, amount: Amount },
         "used" => Used { counter: Text<'a>, row: Option<Text<'a>>, total: i128 },

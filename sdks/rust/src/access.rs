@@ -51,6 +51,8 @@ pub trait Access {
     }
     fn get(&mut self, key: &[u8]) -> Option<Bytes>;
     fn set(&mut self, key: &[u8], value: Option<&[u8]>);
+    /// For the [`set`](Self::set) of this row that comes next.
+    fn give_lifetime(&mut self, key: &[u8], seconds: u32);
     fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool;
     fn give_back(&mut self, key: &[u8], amount: i64);
     fn used(&mut self, key: &[u8]) -> i64;

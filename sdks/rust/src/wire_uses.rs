@@ -34,6 +34,7 @@ pub fn to_frame((key, used): &RowUse) -> Result<frames::Use<'_>, frames::Error> 
     Ok(match *used {
         Use::Get(_) => frames::Use::Get { table: name, row },
         Use::Set(Some(ref value)) => frames::Use::Set { table: name, row, value: Value::new(value)? },
+        Use::Lifetime(seconds) => frames::Use::Lifetime { table: name, row, seconds },
         Use::Set(None) => frames::Use::Delete { table: name, row },
         Use::Take { amount, limit, granted: fits } => {
             frames::Use::Take { counter: name, row, amount: amount_of(amount), limit: amount_of(limit), fits }
@@ -62,7 +63,7 @@ pub fn question_to_frame((key, used): &RowUse) -> Question<'_> {
         Use::TakeAny { count, capacity, .. } => Question::TakeAny { pool: name, row, count: count as u32, capacity },
         Use::TakeThese { ref items, .. } => Question::TakeThese { pool: name, row, items: items.clone() },
         Use::Taken(_) => Question::Taken { pool: name, row },
-        Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
+        Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
     }
 }
 
@@ -74,7 +75,7 @@ pub fn read_answer(question: &mut Use, answer: &[u8]) -> serde_json::Result<()> 
         Use::Used(total) => *total = serde_json::from_slice(answer)?,
         Use::TakeAny { granted, .. } => *granted = serde_json::from_slice(answer)?,
         Use::Taken(count) => *count = serde_json::from_slice(answer)?,
-        Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
+        Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
     }
     Ok(())
 }
@@ -87,7 +88,7 @@ pub fn answer_of(used: &Use) -> Result<Box<RawValue>, frames::Error> {
         Use::Used(total) => to_raw_value(total),
         Use::TakeAny { granted, .. } => to_raw_value(granted),
         Use::Taken(count) => to_raw_value(count),
-        Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
+        Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
     }?)
 }
 
@@ -112,6 +113,7 @@ impl Owner<'_> {
         let (table, kind, row, used) = match used {
             Frame::Get { table, row } => (table, Kind::Table, row, Use::Get(None)),
             Frame::Set { table, row, value } => (table, Kind::Table, row, Use::Set(Some(owned(value)))),
+            Frame::Lifetime { table, row, seconds } => (table, Kind::Table, row, Use::Lifetime(seconds)),
             Frame::Delete { table, row } => (table, Kind::Table, row, Use::Set(None)),
             Frame::Take { counter, row, amount, limit, fits } => {
                 (counter, Kind::Counter, row, Use::Take { amount: amount.get(), limit: limit.get(), granted: fits })

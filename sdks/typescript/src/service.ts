@@ -30,6 +30,14 @@ export interface Schemas<In, Out> {
 export interface RowOptions {
   /** Lets a row that declares no fields hold objects. Code that rewrites one must keep the fields that it does not know. */
   unchecked?: boolean;
+  /** Has each row deleted some time after it has gone unwritten for this long. It can be read until then. */
+  lifetimeMs?: number;
+}
+
+function lifetimeSeconds({ lifetimeMs }: RowOptions): number | undefined {
+  if (lifetimeMs === undefined) return undefined;
+  if (lifetimeMs >= 1000 && lifetimeMs <= 36_500 * 86_400_000) return Math.ceil(lifetimeMs / 1000);
+  throw new RangeError(`a lifetime is from a second to 100 years, and this is ${lifetimeMs} ms`);
 }
 
 interface Declared<In, Out> {
@@ -463,7 +471,8 @@ export class Service {
 
   #rows<T>(name: string, second: Schema<T> | RowOptions = {}, third: RowOptions = {}): (row: string | null) => Row<T> {
     const [schema, options] = "~standard" in second ? [second, third] : [undefined, { ...second, ...third }];
-    checkOptions(this.#claim(name), options, ["unchecked"]);
+    checkOptions(this.#claim(name), options, ["unchecked", "lifetimeMs"]);
+    const seconds = lifetimeSeconds(options);
     // Describing a schema calls its defaults, and it may name another that is declared further down.
     const description = (): object | undefined => (schema ? bareDescription(schema) : {});
     let known: boolean | undefined;
@@ -473,7 +482,7 @@ export class Service {
       if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
         throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
     });
-    return (row) => new Row(this.name, name, row, schema, takesObjects);
+    return (row) => new Row(this.name, name, row, schema, takesObjects, seconds);
   }
 
   #claim(name: string): string {

@@ -42,6 +42,8 @@ export class Row<in out T> extends Part {
     readonly schema: Schema<T> | undefined,
     /** @internal */
     readonly takesObjects: () => boolean,
+    /** @internal */
+    readonly lifetimeSeconds: number | undefined,
   ) {
     super(service, name, row);
   }
@@ -210,6 +212,7 @@ export class State {
       throw new BadValue(why);
     }
     (this.#written ??= new Map()).set(own.id, [written]);
+    if (row.lifetimeSeconds) this.uses.push(["lifetime", own.name, own.row, row.lifetimeSeconds]);
     this.uses.push(["set", own.name, own.row, written]);
   }
 

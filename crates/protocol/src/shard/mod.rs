@@ -25,6 +25,7 @@ mod effects;
 mod executor;
 mod kills;
 mod leader;
+mod lifetimes;
 mod queue;
 mod recall;
 mod refusals;

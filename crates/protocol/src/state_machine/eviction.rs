@@ -106,6 +106,9 @@ pub struct Resident {
     /// It is stored after that. Heads of format 14 lack it.
     #[serde(skip)]
     pub split: SplitProgress,
+    /// In seconds, by what the table's keys begin with. They are stored last.
+    #[serde(skip)]
+    pub lifetimes: BTreeMap<Bytes, u32>,
 }
 
 impl Resident {
@@ -113,7 +116,7 @@ impl Resident {
     pub(super) fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = vec![];
         codec::append(self, &mut bytes);
-        codec::append(&(self.earliest_stamp, &self.split), &mut bytes);
+        codec::append(&(self.earliest_stamp, &self.split, &self.lifetimes), &mut bytes);
         serializer.serialize_bytes(&bytes)
     }
 
@@ -126,7 +129,8 @@ impl Resident {
         };
         let resident = codec::take(&mut encoded).map_err(serde::de::Error::custom)?;
         let earliest_stamp = codec::take(&mut encoded).unwrap_or(0);
-        Ok(Resident { earliest_stamp, split: codec::take(&mut encoded).unwrap_or_default(), ..resident })
+        let split = codec::take(&mut encoded).unwrap_or_default();
+        Ok(Resident { earliest_stamp, split, lifetimes: codec::take(&mut encoded).unwrap_or_default(), ..resident })
     }
 
     pub fn subscribers_of(&self, key: &[u8]) -> &[Subscriber] {

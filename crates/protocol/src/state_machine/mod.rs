@@ -56,7 +56,9 @@ pub use low_watermarks::LowWatermarks;
 pub use record::{Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write};
 pub use repair::{EarlierChain, Fork, ForkOrigin, KEPT_JOURNAL_BYTES, LastLine, NextTry, Repair, Reuse, Settlement};
 pub(crate) use repeated_input::find_input;
-pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
+pub use rows::{
+    Label, Rows, Taken, Walk, is_needed_by, key_after, labelled, slot_if_expired, with_deadline, without_deadline,
+};
 pub use run_index::{Candidates, INDEX, IndexFacts, each_index_row};
 use saved_runs::EncodedRun;
 pub use saved_runs::{SavedRun, SavedRuns};
@@ -285,6 +287,8 @@ impl StateMachine {
             Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
             Item::Eviction(change) => self.apply_eviction(*change, context)?,
+            Item::Lifetime { table, seconds } => _ = self.head.resident.lifetimes.insert(table, seconds),
+            Item::ExpiredRows(rows) => rows.into_iter().for_each(|(key, slot)| self.rows.set(&key, None, slot)),
             Item::EarliestStamp(time) => self.head.resident.earliest_stamp = time,
             Item::Carrying(change) => self.head.carrying.apply(change, point.incarnation, context.now),
         }

@@ -52,6 +52,13 @@ pub enum Item<'a> {
         more: u64,
     },
     Carrying(CarryingChange),
+    /// The rows that begin with `table` are now written with this lifetime.
+    Lifetime {
+        table: Bytes,
+        seconds: u32,
+    },
+    /// Rows whose deadlines have passed.
+    ExpiredRows(Vec<(Bytes, crate::Slot)>),
 }
 
 impl Item<'_> {

@@ -52,6 +52,8 @@ pub enum Piece {
     Rows(PackedRows),
     /// The last piece of each batch.
     Bookmark(Bookmark),
+    /// Those of the tables that have one.
+    Lifetimes(BTreeMap<Bytes, u32>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,9 +103,9 @@ impl Piece {
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
             Piece::NeverCalled(_) => size_of::<IntentId>(),
             Piece::Subscriber(key, subscriber) => key.len() + codec::size(subscriber),
-            Piece::DedupRecord(_, DedupRecord::Attempts(_) | DedupRecord::Calling { .. }) | Piece::Evicted(_) => {
-                codec::size(self)
-            }
+            Piece::DedupRecord(_, DedupRecord::Attempts(_) | DedupRecord::Calling { .. })
+            | Piece::Evicted(_)
+            | Piece::Lifetimes(_) => codec::size(self),
             Piece::Rows(rows) => rows.bytes(),
             Piece::Discarded(..) | Piece::Age { .. } | Piece::Bookmark(_) => 0,
         }
@@ -196,6 +198,7 @@ impl StateMachine {
                 (head.aging.age, head.aging.given_retention) = (age, given_retention);
                 head.resident.index.unindexed_through.iter_mut().for_each(|through| *through = age);
             }
+            Piece::Lifetimes(lifetimes) => head.resident.lifetimes = lifetimes,
             Piece::Evicted(counts) => head.resident.index.evicted = counts,
             Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
             Piece::Subscriber(key, subscriber) => head.resident.subscribe(key, subscriber),

@@ -73,7 +73,7 @@ impl<'a> Row<'a> {
             }
             Use::TakeThese { items, granted } => *granted == are_free(items),
             Use::Taken(taken) => *taken == self.taken.len() as u64,
-            Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
+            Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
         }
     }
 

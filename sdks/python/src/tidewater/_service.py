@@ -52,6 +52,12 @@ def milliseconds(span: Span) -> int:
     return math.ceil(round(min(max(seconds * 1000, 0), LATEST_MS), 3))
 
 
+def _lifetime(span: Span | None) -> int | None:
+    if span is not None and not 1000 <= milliseconds(span) <= 36_500 * 86_400_000:
+        raise ValueError(f"a lifetime is from a second to 100 years, and this is {span}")
+    return None if span is None else math.ceil(milliseconds(span) / 1000)
+
+
 def _limit(span: Span | None) -> int | None:
     if span is not None and milliseconds(span) == 0:
         raise ValueError(f"a time limit must be above zero, and is {span}")
@@ -382,20 +388,23 @@ class Service:
         return Elsewhere(name)
 
     @overload
-    def value(self, name: str, type: type[T], *, unchecked: bool = ...) -> Row[T]: ...
+    def value(self, name: str, type: type[T], *, unchecked: bool = ..., lifetime: Span | None = ...) -> Row[T]: ...
     @overload
-    def value(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Row[Any]: ...
-    def value(self, name: str, type: object = Any, *, unchecked: bool = False) -> Row[Any]:
+    def value(self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...) -> Row[Any]: ...
+    def value(self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None) -> Row[Any]:
         """One row for each key. If its type declares no fields, it can hold an object only with `unchecked`."""
-        return Row(self.name, name, None, self._claim_rows(name, type, unchecked), unchecked)
+        return Row(self.name, name, None, self._claim_rows(name, type, unchecked), unchecked, _lifetime(lifetime))
 
     @overload
-    def table(self, name: str, type: type[T], *, unchecked: bool = ...) -> Table[T]: ...
+    def table(self, name: str, type: type[T], *, unchecked: bool = ..., lifetime: Span | None = ...) -> Table[T]: ...
     @overload
-    def table(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Table[Any]: ...
-    def table(self, name: str, type: object = Any, *, unchecked: bool = False) -> Table[Any]:
-        """Any number of named rows for each key."""
-        return Table(self.name, name, self._claim_rows(name, type, unchecked), unchecked)
+    def table(self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...) -> Table[Any]: ...
+    def table(self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None) -> Table[Any]:
+        """Any number of named rows for each key.
+
+        A row is deleted some time after it has gone unwritten for `lifetime`.
+        """
+        return Table(self.name, name, self._claim_rows(name, type, unchecked), unchecked, _lifetime(lifetime))
 
     def counter(self, name: str) -> Counter:
         """A stock of things that are all alike, for each key."""

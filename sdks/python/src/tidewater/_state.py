@@ -29,6 +29,7 @@ class Row(Generic[T]):
     row: str | None
     _get_codec: Callable[[], Codec]
     _is_unchecked: bool
+    _lifetime_seconds: int | None
 
     @property
     def codec(self) -> Codec:
@@ -43,9 +44,10 @@ class Table(Generic[T]):
     name: str
     _get_codec: Callable[[], Codec]
     _is_unchecked: bool
+    _lifetime_seconds: int | None
 
     def __getitem__(self, row: str) -> Row[T]:
-        return Row(self.service, self.name, text(row), self._get_codec, self._is_unchecked)
+        return Row(self.service, self.name, text(row), self._get_codec, self._is_unchecked, self._lifetime_seconds)
 
 
 @dataclass(frozen=True, slots=True)
@@ -194,6 +196,8 @@ class State:
             self._wait(why := f"`{row.name}` declares no fields, and cannot hold an object. {ADVICE}")
             raise BadValue(why)
         self._written[row.name, row.row] = [written]
+        if row._lifetime_seconds is not None:
+            self._uses.append(("lifetime", row.name, row.row, row._lifetime_seconds))
         self._uses.append(("set", row.name, row.row, written))
 
     def delete(self, row: Row[Any]) -> None:

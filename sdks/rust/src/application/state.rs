@@ -3,7 +3,7 @@
 //! A row is named by that key, or nested under it. No step can reach another key's row, so no answer depends on which
 //! keys share a shard.
 
-use std::{fmt::Display, marker::PhantomData};
+use std::{fmt::Display, marker::PhantomData, time::Duration};
 
 use super::{Failure, Value};
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
 /// Values by name. An action that reads or writes a row depends on the action that last wrote it.
 pub struct Table<V> {
     declared: Declared,
+    lifetime_seconds: Option<u32>,
     values: PhantomData<fn() -> V>,
 }
 
@@ -44,12 +45,21 @@ impl Declared {
 impl<V: Value> Table<V> {
     /// Declares a table with one row for each key. A step may name only the row of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Self {
-        Table { declared: Declared::new(name, Kind::Table, false), values: PhantomData }
+        Table { declared: Declared::new(name, Kind::Table, false), lifetime_seconds: None, values: PhantomData }
     }
 
     /// Declares a table in which each key has rows of its own, under any names. Two keys that use one name have a row each.
     pub const fn nested(name: &'static str) -> Self {
-        Table { declared: Declared::new(name, Kind::Table, true), values: PhantomData }
+        Table { declared: Declared::new(name, Kind::Table, true), lifetime_seconds: None, values: PhantomData }
+    }
+
+    /// Has each row deleted some time after it has gone unwritten for this long. It can be read until then.
+    ///
+    /// A row keeps the lifetime that it was last written with, or none. Panics unless it is from a second to 100 years.
+    pub const fn with_lifetime(self, lifetime: Duration) -> Self {
+        let seconds = lifetime.as_secs().saturating_add((lifetime.subsec_nanos() > 0) as u64);
+        assert!(lifetime.as_secs() > 0 && seconds <= 36_500 * 86_400, "a lifetime is from a second to 100 years");
+        Table { lifetime_seconds: Some(seconds as u32), ..self }
     }
 
     /// The name that it was declared with, and that its rows are stored under.
@@ -133,7 +143,12 @@ impl<'a> State<'a> {
     /// Writes a row, in place of any that has this name.
     pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
         let written = value::with_encoded(value, |json| {
-            self.with_row(&table.declared, name, |access, row| access.set(row, Some(json)));
+            self.with_row(&table.declared, name, |access, row| {
+                if let Some(seconds) = table.lifetime_seconds {
+                    access.give_lifetime(row, seconds);
+                }
+                access.set(row, Some(json));
+            });
         });
         written.unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
     }

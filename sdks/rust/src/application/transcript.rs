@@ -20,13 +20,26 @@ pub struct Transcript {
 pub enum Use {
     Get(Option<Bytes>),
     Set(Option<Bytes>),
-    Take { amount: i64, limit: i64, granted: bool },
+    Take {
+        amount: i64,
+        limit: i64,
+        granted: bool,
+    },
     GiveBack(i64),
     Used(i64),
-    TakeAny { count: usize, capacity: u32, granted: Option<Vec<u32>> },
-    TakeThese { items: Vec<u32>, granted: bool },
+    TakeAny {
+        count: usize,
+        capacity: u32,
+        granted: Option<Vec<u32>>,
+    },
+    TakeThese {
+        items: Vec<u32>,
+        granted: bool,
+    },
     PutBack(Vec<u32>),
     Taken(u64),
+    /// In seconds, for the `Set` that follows.
+    Lifetime(u32),
 }
 
 impl Use {
@@ -34,7 +47,7 @@ impl Use {
     pub fn is_write(&self) -> bool {
         match self {
             Use::Get(_) | Use::Used(_) | Use::Taken(_) => false,
-            Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
+            Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
             Use::Take { granted, .. } | Use::TakeThese { granted, .. } => *granted,
             Use::TakeAny { granted, .. } => granted.is_some(),
         }
@@ -49,7 +62,7 @@ impl Use {
             Use::TakeAny { count, capacity, .. } => Use::TakeAny { count, capacity, granted: None },
             Use::TakeThese { items, .. } => Use::TakeThese { items, granted: false },
             Use::Taken(_) => Use::Taken(0),
-            write @ (Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_)) => write,
+            write @ (Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_)) => write,
         }
     }
 
@@ -107,6 +120,11 @@ impl Access for Recorder<'_> {
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         self.access.set(key, value);
         self.note(key, Use::Set(value.map(Bytes::copy_from_slice)));
+    }
+
+    /// The row's value says all that a checker needs.
+    fn give_lifetime(&mut self, key: &[u8], seconds: u32) {
+        self.access.give_lifetime(key, seconds);
     }
 
     fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {

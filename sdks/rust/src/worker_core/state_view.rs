@@ -229,6 +229,10 @@ impl Access for Pass<'_, '_> {
         self.view.written.push((Bytes::copy_from_slice(key), Use::Set(value.map(Bytes::copy_from_slice))));
     }
 
+    fn give_lifetime(&mut self, key: &[u8], seconds: u32) {
+        self.view.written.push((Bytes::copy_from_slice(key), Use::Lifetime(seconds)));
+    }
+
     fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {
         matches!(
             self.use_stock(Bytes::copy_from_slice(key), Use::Take { amount, limit, granted: false }),

@@ -88,6 +88,8 @@ pub struct Executor {
     stamps: Stamps,
     /// The shard's age at the last tick. It stays zero on a shard that keeps no endings.
     pub age: Micros,
+    /// The same on every shard. Rows get their deadlines by it.
+    pub counted_age: Micros,
     /// Nothing depends on it.
     pub timeline: Timeline,
 }
@@ -115,6 +117,7 @@ impl Executor {
             lease: Lease::default(),
             stamps: Stamps::default(),
             age: 0,
+            counted_age: 0,
             timeline: Timeline::default(),
         };
         executor.committed(last.index, context);

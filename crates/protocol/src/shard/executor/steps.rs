@@ -20,7 +20,7 @@ use crate::{
         refusals::because_of_defect,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, Header, PartWriter, Undecided},
+    state_machine::{DedupRecord, Header, Item, PartWriter, Undecided},
     workers::Runner,
 };
 
@@ -163,7 +163,7 @@ impl Executor {
     ) -> Outcome {
         std::mem::swap(&mut footprint.writes, &mut self.spare_parts);
         let mut transaction = Transaction::new((&mut self.state_machine, &self.versions), footprint, context);
-        transaction.has_waited = has_waited;
+        (transaction.has_waited, transaction.age) = (has_waited, self.counted_age);
         let env = transaction.env;
         let mut withheld: Option<Withheld> = None;
         let run = |access: &mut dyn Access| {
@@ -181,6 +181,9 @@ impl Executor {
         };
         transaction.build_on_overwritten_rows();
         let written = transaction.written;
+        for (table, seconds) in transaction.new_lifetimes {
+            self.log(Item::Lifetime { table, seconds }, context);
+        }
         if let Some(Withheld { why, consequence }) = withheld {
             *footprint = Footprint::of_refusal(input, &outcome, context);
             footprint.is_put_off = consequence != Consequence::Fails;

@@ -8,13 +8,13 @@ use super::{
     writers::Writers,
 };
 use crate::{
-    Outcome, Transcript,
+    Micros, Outcome, SECOND, Transcript,
     application::VALUE_BYTES,
     code_host::{Access, Refusal},
     context::{Context, Environment, StoreReader},
-    row_key::{Kind, is_nested},
+    row_key::{Kind, is_nested, table_part},
     speculation::{Fate, Fates, Tag},
-    state_machine::{Change, Items, PartBuffer, StateMachine},
+    state_machine::{Change, Items, PartBuffer, StateMachine, with_deadline, without_deadline},
     visit,
 };
 
@@ -78,6 +78,12 @@ pub struct Transaction<'a> {
     pub has_waited: bool,
     /// About how many bytes of the handler's own it has written.
     pub written: usize,
+    /// The shard's, as its leader has counted it.
+    pub age: Micros,
+    /// For the next row that is set.
+    deadline: Option<u32>,
+    /// The tables whose lifetimes the head lacks.
+    pub new_lifetimes: Vec<(Bytes, u32)>,
 }
 
 impl<'a> Transaction<'a> {
@@ -87,7 +93,20 @@ impl<'a> Transaction<'a> {
         context: &'a mut Context,
     ) -> Self {
         let (env, fates, store) = context.for_reading();
-        Transaction { state_machine, versions, env, fates, store, footprint, has_waited: false, written: 0 }
+        let (has_waited, written, age, deadline, new_lifetimes) = Default::default();
+        Transaction {
+            state_machine,
+            versions,
+            env,
+            fates,
+            store,
+            footprint,
+            has_waited,
+            written,
+            age,
+            deadline,
+            new_lifetimes,
+        }
     }
 
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
@@ -199,7 +218,19 @@ impl Access for Transaction<'_> {
     }
 
     fn get(&mut self, key: &[u8]) -> Option<Bytes> {
-        self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(flat)))
+        let value = self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(flat)));
+        value.map(without_deadline)
+    }
+
+    fn give_lifetime(&mut self, key: &[u8], seconds: u32) {
+        let (head, table) = (&self.state_machine.head, table_part(key));
+        // The count is up to a tick old, and a new shard has its parent's before its first tick.
+        let age = u32::try_from(self.age.max(head.aging.age) / SECOND + 2).unwrap_or(u32::MAX);
+        self.deadline = Some(age.saturating_add(seconds));
+        if head.resident.lifetimes.get(table) != Some(&seconds) && self.new_lifetimes.iter().all(|(it, _)| it != table)
+        {
+            self.new_lifetimes.push((Bytes::copy_from_slice(table), seconds));
+        }
     }
 
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -208,7 +239,8 @@ impl Access for Transaction<'_> {
         {
             self.write(flat, false, None);
         }
-        self.write(key, !is_nested(key), value);
+        let expiring = self.deadline.take().zip(value).map(|(deadline, value)| with_deadline(value, deadline));
+        self.write(key, !is_nested(key), expiring.as_deref().or(value));
     }
 
     fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {

@@ -13,6 +13,7 @@ use super::{
     effects::{Effects, REPORTED_AFTER},
     executor::{Executor, Then},
     kills::{self, Kills},
+    lifetimes::Lifetimes,
     queue::Queue,
     recall::close_step,
     split::Split,
@@ -39,6 +40,7 @@ pub struct Leader {
     kills: Kills,
     split: Split,
     backup: Backup,
+    lifetimes: Lifetimes,
     /// Work that came while none was being taken.
     held: Queue<LeaderMessage>,
     /// How much of it this turn may still take.
@@ -66,6 +68,7 @@ impl Leader {
             kills: Kills::default(),
             split,
             backup: Backup::default(),
+            lifetimes: Lifetimes::default(),
             held: Queue::default(),
             allowance: 0,
             first_queue: 0,
@@ -200,6 +203,10 @@ impl Leader {
         self.watermarks.ask_if_stalled(&self.executor, &self.effects, context);
         self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
+        self.executor.counted_age = self.workflows.age(context);
+        if self.takes_work(context) && self.executor.state_machine().is_serving(&context.layout) {
+            self.lifetimes.tick(self.executor.counted_age, self.split.open_slots(), &mut self.executor, context);
+        }
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.warn_of_failing_calls(self.executor.shard(), context);
         self.effects.report_slow_calls(context);

@@ -37,6 +37,7 @@ pub fn last_pieces(
     let mut pieces = VecDeque::new();
     let head = executor.head();
     pieces.push_back(Piece::Age { age: workflows.age(context), given_retention: head.aging.given_retention });
+    pieces.extend((!head.resident.lifetimes.is_empty()).then(|| Piece::Lifetimes(head.resident.lifetimes.clone())));
     let evicted = head.resident.index.evicted.iter().filter(|((_, slot), _)| moving.contains(*slot));
     pieces.push_back(Piece::Evicted(evicted.map(|(&place, &count)| (place, count)).collect()));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));

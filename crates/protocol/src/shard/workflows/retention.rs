@@ -36,6 +36,8 @@ const LONG: Micros = 3_600 * SECOND;
 /// A tick looks at this many endings, and a few more for each run started since the last, so that it keeps up.
 const LEAST_ROWS: u64 = 64;
 const ROWS_FOR_A_RUN: u64 = 4;
+/// In place of the least, during a pass that has a backlog. That is 20,000 runs a second, for a few milliseconds of each tick.
+const HURRIED_ROWS: u64 = 1_024;
 
 pub struct Retention {
     /// The shard's age at the last tick, and when that was.
@@ -49,6 +51,8 @@ pub struct Retention {
     aging: Aging,
     next_log: Micros,
     runs_started: u64,
+    /// The pass through the endings has a backlog: the retention has been shortened, or it has met rows that are long overdue.
+    is_hurried: bool,
     /// With the version of the layout that it was found for, since a manifest may bring a service's first workflow.
     keeps_endings: Option<(u32, bool)>,
     /// How many rows of answers and streams have been written since the last tick. They lie among the endings.
@@ -66,6 +70,7 @@ pub struct IndexPass {
     next_pass: Micros,
     /// About how many have been written since the last tick.
     pub new_rows: u64,
+    is_hurried: bool,
 }
 
 impl IndexPass {
@@ -79,6 +84,7 @@ impl IndexPass {
     ) -> Vec<Bytes> {
         let cursor = self.cursor.get_or_insert_with(|| state_machine.head.resident.index.last_expired.clone());
         let old = read_on(INDEX, cursor, (most, horizon), state_machine, context);
+        self.is_hurried = !cursor.is_empty() && (self.is_hurried || are_many_overdue(&old, (age, horizon)));
         if cursor.is_empty() {
             self.next_pass = age + (age - horizon) / 8;
         }
@@ -112,6 +118,7 @@ impl Retention {
             aging: aging.clone(),
             next_log,
             runs_started: next_serial,
+            is_hurried: false,
             keeps_endings: None,
             new_kept_rows: 0,
             holders: HolderNews::default(),
@@ -176,6 +183,7 @@ impl Retention {
             if retention < self.aging.retention(&context.settings) {
                 // The next passes were set by the longer retention, and a full disk cannot wait for them.
                 (self.aging.next_pass, self.index.next_pass) = (0, 0);
+                (self.is_hurried, self.index.is_hurried) = (true, true);
             }
             self.aging.given_retention = retention;
             executor.log(Item::Aged { aging: self.aging.clone(), expired: vec![] }, context);
@@ -198,11 +206,12 @@ impl Retention {
             return;
         }
         self.aging.age = age;
-        let rows = LEAST_ROWS + ROWS_FOR_A_RUN * new_runs;
+        let least = |is_hurried| if is_hurried { HURRIED_ROWS } else { LEAST_ROWS };
+        let rows = least(self.is_hurried) + ROWS_FOR_A_RUN * new_runs;
         let mut expired = horizon
             .map_or(vec![], |horizon| self.find_expired(horizon, rows as usize, executor.state_machine(), context));
         if let Some(horizon) = index_horizon {
-            let rows = ROWS_FOR_A_RUN * (LEAST_ROWS + new_index_rows);
+            let rows = ROWS_FOR_A_RUN * (least(self.index.is_hurried) + new_index_rows);
             expired.extend(self.index.find_expired((age, horizon), rows as usize, executor.state_machine(), context));
         }
         if is_log_due || !expired.is_empty() {
@@ -245,12 +254,13 @@ impl Retention {
     ) -> Vec<Bytes> {
         let aging = &mut self.aging;
         let mut old = read_on(Start::KEYS, &mut aging.cursor, (most, horizon), state_machine, context);
+        self.is_hurried = !aging.cursor.is_empty() && (self.is_hurried || are_many_overdue(&old, (aging.age, horizon)));
         if aging.cursor.is_empty() {
             aging.next_pass = aging.age + aging.retention(&context.settings) / 8;
         }
         // The store lags: the id may have expired already, and have been used again since.
         old.retain(|(key, _)| {
-            state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it, horizon))
+            state_machine.rows.unsaved(key).is_none_or(|newer| newer.is_some_and(|it| is_old(&it, horizon)))
         });
         spare_children_of_live_runs(old, &BTreeMap::new(), state_machine, context)
     }
@@ -258,6 +268,12 @@ impl Retention {
 
 fn is_old(ending: &[u8], horizon: Micros) -> bool {
     codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon)
+}
+
+/// Whether many of these rows should have gone two passes ago. A few may have been spared for their holders.
+fn are_many_overdue(old: &[(Bytes, Bytes)], (age, horizon): (Micros, Micros)) -> bool {
+    let earlier = horizon.saturating_sub((age - horizon) / 4);
+    old.iter().filter(|(_, row)| is_old(row, earlier)).count() as u64 > LEAST_ROWS / 8
 }
 
 fn log_interval(env: &Environment) -> Micros {

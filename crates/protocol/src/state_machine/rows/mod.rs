@@ -2,10 +2,11 @@
 //!
 //! A write is copied once, into the [`unsaved`] rows, which become a file. A read asks the [`cache`], then those, then the
 //! store. [`counters`] and [`pools`] stay decoded, [`labels`] say where a row goes in a split, and [`pages`] list rows in order.
-//! A [`walk`] visits them all.
+//! A [`walk`] visits them all. Some have [`deadlines`].
 
 mod cache;
 mod counters;
+mod deadlines;
 mod labels;
 mod pages;
 mod pools;
@@ -25,6 +26,7 @@ use self::{
     unsaved::Unsaved,
 };
 pub use self::{
+    deadlines::{slot_if_expired, with_deadline, without_deadline},
     labels::{Label, is_in, is_needed_by, labelled},
     taken::Taken,
     walk::Walk,

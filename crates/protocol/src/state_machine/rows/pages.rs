@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Label, Rows, is_in, key_after, owned, unlabelled};
+use super::{Label, Rows, is_in, key_after, owned, unlabelled, without_deadline};
 use crate::{
     Row, Scan, Slots,
     row_key::{self, KEY_BYTES, Kind, RowName, flat_name, flat_part, place_among_nested},
@@ -66,7 +66,7 @@ impl Rows {
                 (Some(_), Some((shown, _))) => Some(shown.clone()),
                 (last, _) => last,
             };
-            let listed = |(key, row): Row| Some((name_of(key), row.slice_ref(Label::split(&row)?.0)));
+            let listed = |(key, row): Row| Some((name_of(key), without_deadline(row.slice_ref(Label::split(&row)?.0))));
             return (rows.into_iter().filter_map(listed).collect(), next.map(name_of));
         }
     }

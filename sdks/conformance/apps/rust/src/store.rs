@@ -9,6 +9,7 @@ use crate::{build, misbehave, outside, parts, read, text};
 
 static TOTALS: Table<i64> = Table::new("totals");
 static ROWS: Table<Value> = Table::nested("rows");
+static FLEETING: Table<Value> = Table::nested("fleeting").with_lifetime(Duration::from_secs(2));
 static RATIOS: Table<f64> = Table::new("ratios");
 static ROOMS: Counter = Counter::new("rooms");
 static SEATS: Pool = Pool::new("seats");
@@ -49,6 +50,8 @@ fn act(state: &mut State, operation: &Value) -> Result<Value, Failure> {
         ("get", [row]) => state.get(&ROWS, text(row)).into(),
         ("set", [row, value]) => state.put(&ROWS, text(row), value).into(),
         ("delete", [row]) => state.delete(&ROWS, text(row)).into(),
+        ("set-fleeting", [value]) => state.put(&FLEETING, "row", value).into(),
+        ("get-fleeting", []) => state.get(&FLEETING, "row").into(),
         ("set-nan", []) => state.put(&RATIOS, key, &f64::NAN).into(),
         ("text", [length]) => "x".repeat(read(length)).into(),
         ("take", [amount, limit]) => state.take(&ROOMS, key, read(amount), read(limit)).into(),

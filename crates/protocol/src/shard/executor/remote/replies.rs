@@ -175,7 +175,7 @@ fn answer(
                 offers.add(offer, row, items.clone());
             }
         }
-        Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
+        Use::Set(_) | Use::Lifetime(_) | Use::GiveBack(_) | Use::PutBack(_) => unreachable!("a write has no answer"),
     }
     Ok(question)
 }

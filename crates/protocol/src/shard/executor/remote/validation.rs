@@ -41,7 +41,7 @@ pub fn cost_of<'a>(uses: impl Iterator<Item = &'a RowUse>) -> usize {
     let (mut cost, mut own_writes) = (0_usize, 0);
     for (_, used) in uses {
         let (searched, items) = match used {
-            Use::Set(_) => (0, 0),
+            Use::Set(_) | Use::Lifetime(_) => (0, 0),
             Use::TakeAny { count, granted: None, .. } => (own_writes + VALUE_BYTES.min(*count), 0),
             Use::TakeAny { granted: Some(items), .. } | Use::TakeThese { items, .. } | Use::PutBack(items) => {
                 (own_writes, items.len())
@@ -80,6 +80,7 @@ pub fn holds((row, used): &RowUse, state: &mut dyn Access) -> bool {
         Use::TakeThese { ref items, granted } => return state.take_these(row, items) == granted,
         Use::Taken(count) => return state.taken(row) == count,
         Use::Set(ref value) => state.set(row, value.as_deref()),
+        Use::Lifetime(seconds) => state.give_lifetime(row, seconds),
         Use::GiveBack(amount) => state.give_back(row, amount),
         Use::PutBack(ref items) => state.put_back(row, items),
     }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use itertools::Itertools;
 use serde::Deserialize;
 use tidewater_protocol::{BlockPacker, RowBlock, RowQuery, ShardId, StoredEntry};
@@ -20,6 +20,8 @@ use super::{
 use crate::{error::Fault, sealed_file, system::numbered_entries};
 
 pub const MANIFEST: &str = "manifest";
+/// The entries of a view share allocations of this size.
+const SHARED_BYTES: usize = 2 << 10;
 
 #[derive(Default)]
 pub struct Snapshot {
@@ -113,7 +115,14 @@ impl Snapshot {
         first: &[u8],
     ) -> Result<impl Iterator<Item = Result<StoredEntry, Fault>> + use<>, Fault> {
         let mut overlay = self.overlay_from(first)?;
-        let copy = Bytes::copy_from_slice;
-        Ok(iter::from_fn(move || Some(overlay.next().transpose()?.map(|it| (copy(it.key), it.value.map(copy))))))
+        let mut buffer = BytesMut::new();
+        let mut copy = move |bytes: &[u8]| {
+            if buffer.capacity() < bytes.len() {
+                buffer = BytesMut::with_capacity(bytes.len().max(SHARED_BYTES));
+            }
+            buffer.extend_from_slice(bytes);
+            buffer.split().freeze()
+        };
+        Ok(iter::from_fn(move || Some(overlay.next().transpose()?.map(|it| (copy(it.key), it.value.map(&mut copy))))))
     }
 }

@@ -1,7 +1,5 @@
 //! Listing settled rows, a page at a time.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use super::{Label, Rows, is_in, key_after, owned, unlabelled, without_deadline};
@@ -94,7 +92,7 @@ impl Rows {
         for key in (prefix_bytes..=longest).map(|length| &first[..length]) {
             rows.extend(self.labelled_once(key, store).map(|value| (Bytes::copy_from_slice(key), value)));
         }
-        let mut listed = BTreeMap::new();
+        let mut listed = Vec::with_capacity(rows.len());
         for (key, value) in rows.into_iter().filter(|(_, value)| is_in(slots, value)) {
             let flat_label = Label::split(&value).map(|(_, label)| label).filter(|_| flat_part(&key).is_none());
             let place = match flat_label {
@@ -102,10 +100,11 @@ impl Rows {
                 None => key,
             };
             if place >= first && last.as_ref().is_none_or(|last| place <= last) {
-                listed.insert(place, (value, flat_label.is_some_and(|label| !label.is_own)));
+                listed.push((place, (value, flat_label.is_some_and(|label| !label.is_own))));
             }
         }
-        let mut shown: Vec<Row> = vec![];
+        sort_keeping_last(&mut listed);
+        let mut shown: Vec<Row> = Vec::with_capacity(listed.len());
         for (place, (value, is_old)) in listed {
             let previous = shown.last().map(|(key, _)| &key[..]).or(after);
             if !is_old || previous.and_then(flat_part) != flat_part(&place) {
@@ -117,21 +116,37 @@ impl Rows {
 
     fn span(&self, prefix: &[u8], first: Vec<u8>, limit: usize, store: &mut StoreReader) -> Span {
         let mut stored = store.view(self.shard, &first).entries;
-        let (mut rows, mut size) = (BTreeMap::new(), 0);
+        let (mut rows, mut size) = (vec![], 0);
         while size < limit
             && let Some((key, value)) = stored.next().and_then(|row| store.check(row))
             && key.starts_with(prefix)
         {
             size += key.len() + value.as_ref().map_or(0, Bytes::len);
-            rows.insert(key, value);
+            rows.push((key, value));
         }
-        let last = rows.last_key_value().filter(|_| size >= limit).map(|(key, _)| key.clone());
+        let last = rows.last().filter(|_| size >= limit).map(|(key, _)| key.clone());
+        let stored_rows = rows.len();
         for (key, value) in self.unsaved.with_prefix(prefix) {
             if key >= &first[..] && last.as_ref().is_none_or(|last| key <= last) {
-                rows.insert(Bytes::copy_from_slice(key), owned(value));
+                rows.push((Bytes::copy_from_slice(key), owned(value)));
             }
+        }
+        if rows.len() > stored_rows {
+            sort_keeping_last(&mut rows);
         }
         let present = |(key, value): (Bytes, Option<Bytes>)| Some((key, value.filter(|value| !value.is_empty())?));
         Span { first, last, rows: rows.into_iter().filter_map(present).collect() }
     }
+}
+
+/// Of rows with one key, the last one stays. It takes one pass if they are nearly in order, as a page's are.
+fn sort_keeping_last<Value>(rows: &mut Vec<(Bytes, Value)>) {
+    rows.sort_by(|(one, _), (other, _)| one.cmp(other));
+    rows.dedup_by(|later, kept| {
+        let is_repeated = later.0 == kept.0;
+        if is_repeated {
+            std::mem::swap(later, kept);
+        }
+        is_repeated
+    });
 }

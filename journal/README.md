@@ -166,6 +166,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [init](init.md) | Who founds a cluster, and where its layout is kept |
 | [growth](growth.md) | Growing, draining and restarting under load |
 | [split-in-one-pass](split-in-one-pass.md) | A split of a full shard under load, which goes on under a new leader |
+| [expiry-and-listing](expiry-and-listing.md) | Tables with a lifetime, a shorter retention, and the speed of listing a table |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
 | [backup-by-files](backup-by-files.md) | Backups in the time of what is new, and restores at the speed of a copy |
 | [backup-layers](backup-layers.md) | Backups that outlast a change of leader and write only what is new, and restores onto other machines |

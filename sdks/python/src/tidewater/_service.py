@@ -390,16 +390,24 @@ class Service:
     @overload
     def value(self, name: str, type: type[T], *, unchecked: bool = ..., lifetime: Span | None = ...) -> Row[T]: ...
     @overload
-    def value(self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...) -> Row[Any]: ...
-    def value(self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None) -> Row[Any]:
+    def value(
+        self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...
+    ) -> Row[Any]: ...
+    def value(
+        self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None
+    ) -> Row[Any]:
         """One row for each key. If its type declares no fields, it can hold an object only with `unchecked`."""
         return Row(self.name, name, None, self._claim_rows(name, type, unchecked), unchecked, _lifetime(lifetime))
 
     @overload
     def table(self, name: str, type: type[T], *, unchecked: bool = ..., lifetime: Span | None = ...) -> Table[T]: ...
     @overload
-    def table(self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...) -> Table[Any]: ...
-    def table(self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None) -> Table[Any]:
+    def table(
+        self, name: str, type: object = Any, *, unchecked: bool = ..., lifetime: Span | None = ...
+    ) -> Table[Any]: ...
+    def table(
+        self, name: str, type: object = Any, *, unchecked: bool = False, lifetime: Span | None = None
+    ) -> Table[Any]:
         """Any number of named rows for each key.
 
         A row is deleted some time after it has gone unwritten for `lifetime`.

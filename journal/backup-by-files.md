@@ -21,3 +21,18 @@ Leaders return to their preferred nodes, and a whole shard is now read many time
 - A chunk is named by its checksum, and cut at the same pieces each time. So a command that was killed in the middle of a file writes none of its chunks again.
 - A restore installs each capture just as it was, and then amends it in the store. That removed the two copies of the logic that laid unsaved rows over stored ones.
 - Checking the base is in step with all the data, at the speed of BLAKE3. It stays the default, since it is what keeps damage from passing to every later backup. `--trust-base` leaves it out.
+
+## Figures
+
+[`tools/limits/data`](../tools/limits/README.md), on three cores of a host whose load average was 100 to 200, with the files in the page cache. Both builds lack LTO, and each figure is one run. Backups on a base use `--hard-links`.
+
+| seconds | 100,000 checkouts: before | after | 1,000,000: before | after |
+|---|--:|--:|--:|--:|
+| a whole backup | 2.1 | 0.68 | 22.5 | 1.8 |
+| with nothing new | 2.3 | 0.30 | 19.6 | 0.19 |
+| after 10,000 more checkouts | 3.0 | 0.30 | 22.5 | 0.42 |
+| with nothing new, and `--trust-base` | | 0.12 | | 0.13 |
+| a restore of three nodes | 14.1 | 0.73 | 83.2 | 3.6 |
+| the backup's size, MB | 58 | 123 | 489 | 623 |
+
+The restore wrote 494 to 577 MB a second, which is 39 to 41% of one synced file on the same disk.

@@ -24,3 +24,18 @@ The simulator's checkers know nothing of expiry, so the random simulation has no
 ## Listing a table
 
 A page went through two B-trees, although the store gives its rows in order, and made two allocations for each row. It is now a vector, which is sorted only where unsaved rows join it, and rows share allocations.
+
+[`tools/limits/data`](../tools/limits/README.md) at a million checkouts, on three cores of a busy host, one run each:
+
+| rows a second | before | after |
+|---|--:|--:|
+| one stream | 383,000 | 461,000 |
+| nine streams, on three nodes | 601,000 | 938,000 |
+
+The host's noise is as large as that gain: another run of the old code gave 376,000 and 881,000. **The aim of a million rows a second for each node is missed.** Each node had one core, and gives about a third of that.
+In a profile of the old code, 72% was on the nodes' main threads, which build, send and receive the pages, and 26% in the ingress, which decodes each record and encodes it again.
+A row is still an object of its own at each of those steps, and each page waits for a flush. The next step is pages that travel as the store's packed blocks.
+
+## A restart
+
+A cluster with a million checkouts, 1.9 GB in all, serves 0.3 s after `up`, as one with a tenth of that does. A start opens each table and reads only its contents. Nothing was changed for it. A week's 28 million, and a cold page cache, were not tried.

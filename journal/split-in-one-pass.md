@@ -29,3 +29,23 @@ A slot is a row's last byte and no range of keys, so links would not have saved 
 - Rounds were first named by their entry's index. Two can begin in one entry, and the child would have claimed the second before it had it. They are counted now.
 - `a_split_slows_the_writers_that_outrun_its_largest_batches` stopped ending, and the first two guesses did not mend it. Waiting for the parent's commit had halved the speed, so two batches are now under way.
   The second can overtake the first, so the child keeps one that is early. But the cause was that the pass met each new row again after a checkpoint, and shared its pace with the rounds. It now has to outrun the writers by itself.
+
+## Figures
+
+[`tools/limits/data`](../tools/limits/README.md), at 1,000 checkouts a second. The three nodes and the generator shared three cores of a host whose load average was 100 to 200. Both builds lack LTO, and each figure is one run.
+The p99 is of whole checkouts, in the worst five seconds, with that of the five before the split in brackets.
+
+| | checkouts | before | after |
+|---|--:|---|---|
+| the home is split | 100,000 | 2.9 s; p99 56 ms (37) | 1.3 s; p99 33 ms (13) |
+| | 1,000,000 | 17.6 s; p99 97 ms (30) | 8.8 s; p99 58 ms (17) |
+| and its leader is killed | 100,000 | 4.8 s; started over twice | 3.4 s; went on twice |
+| | 1,000,000 | 22.1 s; started over twice | 8.3 s; went on twice |
+| all ten shards at once | 1,000,000 | 33.8 s; p99 229 ms (18) | 29.9 s; p99 335 ms (22) |
+
+No leader changed without a kill, in either build. The second start or resumption is when the killed node gets its shard back. The 4.9 million at which the old split never ended were not tried.
+
+**The aim of a p99 under 50 ms is missed at a million, and by far when ten shards split at once.** A split takes what CPU it can get, and here the child's three replicas must log, apply, sort and merge every row on the same three cores.
+That is the likely cause, and was not profiled. A pace that follows the node's spare time would be the next step, or the first option above.
+
+One shared shard still cannot be split alone. The owner of a key follows from the number of shards, so they split in order, and changing that needs a depth for each shard in the layout.

@@ -40,10 +40,12 @@ pub struct Stamps {
 }
 
 impl Stamps {
-    /// Later steps depend on a discard or on a change of the shard's keys, and their records could not say so.
+    /// Later steps depend on a discard, an expiry or a change of the shard's keys, and their records could not say so.
     pub fn note_item(&mut self, item: &Item, index: u64) {
         let is_discard = matches!(item, Item::DiscardedByCut(_) | Item::Discarded(_));
-        if (is_discard && !crate::mutant("once-3-stamp-past-a-discard")) || matches!(item, Item::Share(_)) {
+        if (is_discard && !crate::mutant("once-3-stamp-past-a-discard"))
+            || matches!(item, Item::Share(_) | Item::ExpiredRows(_))
+        {
             self.paused_until = index;
         }
     }

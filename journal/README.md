@@ -27,6 +27,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
 | [log-once](log-once.md) | The rules by which a shard recovers steps that only another group has logged, and their model |
+| [log-once-protocol](log-once-protocol.md) | Logging a chain once in the real protocol: the choices, what it gains, and what a failover then costs |
 | [log-once-simulated](log-once-simulated.md) | How the simulator judges and harms a cluster that logs once, and what it found |
 | [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |

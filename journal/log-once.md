@@ -3,7 +3,7 @@
 **Problem.** On 80 light nodes only writes and wake-ups count, and [the floor](floor.md) halves its writes by logging a chain's steps in the group that has the barrier. The call then waits for one commit and not for eight,
 and the other shards flush when it suits them. But a shard's new leader may then lack a step on which a charge has already left.
 
-**State.** The rules below hold in [a model](../tools/models/src/log_once/mod.rs). The protocol does not follow them yet.
+**State.** The rules below hold in [a model](../tools/models/src/log_once/mod.rs). [The protocol](log-once-protocol.md) follows them with `up --log-once`, which is off by default.
 
 The obvious design, "a point is durable in its own log or in a carrier's", loses charged work. A tag keeps only an incarnation's highest index, so a rescued point hides a lost one below it.
 Here a shard's own log still decides every fate. The carrier only promises that what it has logged will be rescued.
@@ -65,6 +65,8 @@ The first model of the new rule also put a rescued *take* after the last undecid
 [The simulator](log-once-simulated.md) checks the protocol itself.
 
 ## Only argued
+
+This was written before the protocol. [Its page](log-once-protocol.md#what-the-model-left-out) says what became of each point, and has the measured price.
 
 - **Hidden dependencies are the main risk.** Rule 3 must cover all that a step reads: absent rows, rates, recalls, low watermarks and versions of code. Stamp plain handlers' steps only, until the simulator loses unflushed tails under rescue.
 - **Reads** wait for the close, and then for their own point, which they flush at once. Inheriting from unsaved work gets about three times as common, since work stays unsaved for 28 ms and not 8.

@@ -19,6 +19,7 @@ An ordinary pass keeps its pace, since it frees an eighth of a week at once, and
 | **Five bytes in the row, and a pass that the store filters on its own thread** | Chosen. Other tables pay one comparison in a read. A pass reads the table eight times in a lifetime |
 
 The deadline is in the shard's age, as an ending's is, so a clock that jumps deletes nothing. A table enters the head with its first such write, and never leaves: after its lifetime is removed, passes go on and find nothing.
+Where chains are logged once, no step is stamped until an expiry has committed. A rescued step could otherwise have seen a row gone that then comes back. No test stages that.
 The simulator's checkers know nothing of expiry, so the random simulation has no such table. Two scripted stories and a case of the conformance suite cover it.
 
 ## Listing a table

@@ -1,12 +1,12 @@
 //! Repairing runs. `docs/repair.md` has the rules as an operator sees them.
 //!
-//! - A *defect* in a step is a [refusal](crate::shard): nothing is logged, and the home keeps sending the step.
+//! - A *defect* in a step is a refusal: nothing is logged, and the home keeps sending the step.
 //! - A *settlement* is journaled at the home, and travels with the step's chain. The step's dedup record decides between it and
 //!   the step's own outcome.
 //! - A *fork* is a new run of the code from its beginning. Its home answers the chains that an earlier run has results for.
 //!
-//! A home only hands out copies of journals. Whoever has one replays it, to read its [`values`], to plan a [`fork`], or for a
-//! [`trial`] of a new build. So no shard's thread does that work.
+//! A home only hands out copies of journals. Whoever has one replays it, to read its `values`, to plan a `fork`, or for a
+//! `trial` of a new build. So no shard's thread does that work.
 
 mod fork;
 mod trial;

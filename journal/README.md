@@ -135,6 +135,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [loop](loop.md) | Threads that write their own messages, why light nodes are dear, and the old tuning timed alone |
 | [a-core-for-each-node](a-core-for-each-node.md) | Where the time of 12 and 24 nodes on one host goes, threads that take turns on a core, and what gained nothing |
 | [idle-ticks](idle-ticks.md) | Which ticks an idle replica can do without |
+| [a-jump-in-an-election](a-jump-in-an-election.md) | Why the winner of a recovery election could wait for weeks |
 | [turns](turns.md) | What a light node's turn costs beside the floor's, the WAL's compression, and a crowded host's scheduling |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |

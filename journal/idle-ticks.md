@@ -19,10 +19,10 @@ Three things counted on evenly spaced ticks, and are now told of the pause: a fo
 With ticks left out and nothing else, the nodes took 0.8 to 1.1 cores on a busy host. They still woke 900 times a second each, and a slice with few ticks costs mostly its wake-up.
 So a thread on which seven replicas of eight are idle now goes round in four slices.
 
-On 27 quiet EPYC cores, one cluster of each build was read three times for 2 s. That host needs less than the one on which the goal was set, and was at the goal already.
+On 32 quiet EPYC cores, one cluster of each build was read three times for 2 s. That host needs less than the one on which the goal was set, and was at the goal already.
 
 | cores for all twelve nodes | before | after | goal |
 |---|---|---|--:|
 | the quiet host | 0.64; 0.61; 0.61 | **0.34; 0.32; 0.31** | 0.6 |
 
-The four slices were not timed alone. Nor was a load on so many shards.
+The later build also had [two threads a node](a-core-for-each-node.md). The four slices were not timed alone. Nor was a load on so many shards.

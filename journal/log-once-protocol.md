@@ -3,7 +3,7 @@
 **Problem.** On 80 nodes of one host, at 30,000 checkouts a second, no core is idle and the p99 is 60 to 110 ms, against a target of 15. Most of the time goes on socket writes and the turns that they cause.
 [The rules](log-once.md) for logging a chain once held in a model. This page is about building them.
 
-**Verdict.** It is built, as `up --log-once`, and stays off by default: a failover takes longer, and a stalled shard can stall others. It more than halves the messages on 80 nodes and shortens their queues, **but does not meet the target.**
+**Verdict.** It is built, as `up --log-once`, and stays off by default: a failover takes longer, and a stalled shard can stall others. On 80 nodes it brings the p99 from 57 to 37 ms, **which does not meet the target.** On 24 nodes or fewer it gains nothing that shows in the p99.
 
 ## Choices
 
@@ -41,6 +41,25 @@ For one checkout, in the simulator: 80 nodes, 400 instances, 25,000 a second, an
 
 So what is left is the hops and about one entry at the home. The protocol has little more to give.
 
+## Where the time goes
+
+`tools/scripts/where-time-goes.py`, with and without `-once`, in turns: 30,000 a second for 8 s on 27 cores. This build also gives each node cores of its own, which the runs further down did not.
+The host's other tenants disturbed the first round. None was refused, no leader changed, and every answer was right; the books were not read. The limit is the flush of 8 ms and eleven hops, about 9 ms.
+
+| nodes | | p50, ms | p99, ms | writes | cores: user / kernel / idle, % | hops; flush; replication; barrier (p50 / p99) |
+|--:|---|---|---|---|---|---|
+| 3 | eager | 11.4; 10.8; 10.7 | 36.3; 13.2; 12.8 | 3.9 to 4.5 | 48 / 19 / 33 | 1.0 / 2.1; 8.9 / 9.5; 0.1 / 0.8; 0.1 / 0.5 |
+| | once | 11.2; 10.8; 10.9 | 13.5; 12.8; 13.0 | 3.6 to 3.9 | 48 / 18 / 34 | 1.1 / 2.1; 9.1 / 10.0; 0 / 0.5; 0 / 0 |
+| 12 | eager | 11.8; 11.1; 10.5 | 21.0; 12.8; 12.0 | 10.8 to 12.1 | 60 / 32 / 8 | 1.0 / 2.0; 8.8 / 9.4; 0.2 / 0.8; 0.1 / 0.4 |
+| | once | 11.1; 10.5; 10.6 | 13.2; 12.1; 12.1 | 8.8 to 9.2 | 61 / 31 / 8 | 1.0 / 1.9; 8.9 / 9.4; 0 / 0.7; 0 / 0 |
+| 24 | eager | 12.5; 11.2; 11.1 | 18.4; 14.4; 14.0 | 15.3 to 16.1 | 52 / 41 / 7 | 1.1 / 2.4; 8.6 / 9.3; 0.5 / 1.1; 0.1 / 0.5 |
+| | once | 11.5; 10.5; 10.7 | 28.2; 13.1; 14.7 | 10.7 to 11.1 | 57 / 37 / 6 | 0.9 / 1.9; 8.8 / 9.5; 0 / 0.8; 0 / 0 |
+| 80 | eager | 48.0; 31.0; 31.1 | 128; 57.2; 57.2 | 15.3 to 17.5 | 54 / 46 / 0 | 10.0 / 25.9; 10.0 / 17.3; 2.7 / 11.1; 0.2 / 9.7 |
+| | once | 29.5; 21.2; 20.8 | 91.0; 37.3; 36.7 | 11.9 to 12.8 | 58 / 41 / 1 | 5.4 / 13.5; 10.4 / 15.5; 0 / 4.9; 0 / 0 |
+
+The last two columns are of the third round. **What stands in the way on 80 nodes is the cost of a turn.** They make as few writes as the floor's 13, but no core is idle, and a thread waits for one 2.8 times as long as it runs.
+User code alone takes 510 µs a checkout there, about twice what the whole checkout takes on three saturated nodes. The likely cause is that each turn finds its caches cold; that was not measured.
+
 ## Each change alone
 
 80 nodes on 27 cores of an otherwise idle host, in runs of 5 or 6 s: the p50 / p99 to the gateway in ms, and socket writes a checkout. The cluster's cores were full in every run, at 20,000 a second too.
@@ -72,3 +91,8 @@ So what is left is the hops and about one entry at the home. The protocol has li
 | five replicas, every machine is killed and all but one return: the hot shard serves again after | 277, 264, 273 | 382, 352, 375 |
 
 One death costs 10 to 25 ms more, as estimated. A power cut costs 100 ms more, since each shard then waits for the slowest carrier's recovery election.
+
+## On real processes
+
+`UP_FLAGS=--log-once tools/independent/run` passed `short`, `crashes`, `overlaps`, `exact-rollback`, `awaited-steps` and `backup`.
+`splits` and `planned` gave no wrong answer, and failed on conduct in just the same way with the setting off: a `grow` found no ingress just after every node had been killed, and after a growth one machine led 6 instances and the others 10.

@@ -351,6 +351,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Code stayed barred from its workers after its cause had gone](code-stays-barred.md) |
 | Hang | [Beside a slow machine, `grow`, `rebalance` and `restart` neither ended nor gave up](command-never-gives-up.md) |
 | Hang | [Commands hung on a frozen node, and believed one that was cut off](commands-trust-first-ingress.md) |
+| Hang | [A shard that needed a copy to commit got it slowly, if its third replica had restarted](copy-yields-to-a-restarted-voter.md) |
 | Hang | [A coordinator that began again gave replicas to a decommissioned node](coordinator-forgets-a-decommission.md) |
 | Hang | [By default one zone could hold three of the coordinator's five replicas](coordinator-mostly-in-one-zone.md) |
 | Hang | [Copies of shards filled a disk](copies-fill-disk.md) |

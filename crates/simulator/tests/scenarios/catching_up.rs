@@ -1,7 +1,10 @@
 //! Replicas that are alive and trusted but behind, and what an operator is told of them.
 
 use tidewater_protocol::{Event, MILLISECOND, Message, SECOND, Settings, message::ReplicaMessage};
-use tidewater_simulator::{Link, generated::Operation::*};
+use tidewater_simulator::{
+    Link,
+    generated::{Operation::*, Task},
+};
 
 use crate::stage::*;
 
@@ -34,6 +37,30 @@ fn a_follower_that_slept_past_the_leaders_log_is_not_caught_up_until_it_has_a_sn
 
     stage.heal_and_check_every_promise();
     assert!(stage.history().events(0).any(|(_, event)| matches!(event, Event::SnapshotInstalled { .. })));
+}
+
+#[test]
+fn a_copy_goes_at_full_speed_if_the_only_other_follower_has_restarted() {
+    let forgetful = Settings { checkpoint_interval: SECOND / 4, retained_log_bytes: 0, ..Settings::default() };
+    let mut stage = Stage::with(Settings { chunk_bytes: 512, ..forgetful });
+    let (leader, [sleeper, restarted]) = (stage.leader_of(ALPHA), stage.followers(ALPHA)[..].try_into().unwrap());
+    stage.set_links(&[leader], &[sleeper], Link::Cut);
+    stage.pause(sleeper);
+    for route in 0..40 {
+        stage.start(&format!("rows-{route}"), [Task { route, ..step(ALPHA, Vec::from_iter((0..200).map(Put))) }]);
+    }
+    keep_busy(&mut stage, 2);
+
+    // The rows take hundreds of chunks, and nothing commits until the sleeper has them.
+    stage.kill(restarted);
+    stage.restart(restarted);
+    stage.set_links(&[leader], &[sleeper], Link::Open);
+    stage.resume(sleeper);
+    let waiting = stage.start("waiting", [step(ALPHA, [Put(1)])]);
+    assert!(stage.run_until(4 * SECOND, |cluster| cluster.response(waiting).is_some()), "the copy waits for commits");
+    assert!(stage.await_end(waiting).0.is_ok());
+    assert!(stage.history().events(0).any(|(_, event)| matches!(event, Event::SnapshotInstalled { .. })));
+    stage.heal_and_check_every_promise();
 }
 
 #[test]

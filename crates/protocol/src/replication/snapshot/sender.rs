@@ -182,7 +182,13 @@ impl SnapshotSender {
         if self.sending.is_empty() {
             return;
         }
-        let can_save = |voter| !self.is_sending_to(voter) && !context.health.is_unreachable(voter);
+        // A voter that has restarted answers nothing until a commit admits it.
+        let answers =
+            |voter| consensus.has_answered_since(voter, 0) || crate::mutant("copy-yields-to-a-restarted-voter");
+        let can_save = |voter| {
+            voter == context.id
+                || (answers(voter) && !self.is_sending_to(voter) && !context.health.is_unreachable(voter))
+        };
         let yields = consensus.members().is_quorum(&context.layout, can_save);
         for (&to, sending) in &mut self.sending {
             if let Some(chunk) = sending.make_chunk(yields, consensus, context) {

@@ -3,7 +3,7 @@
 **Problem.** [The model](log-once.md) has one row and one seat for each shard. The protocol also has pools, absent rows, children, signals, kills, splits, checkpoints and restores, and a step may depend on any of them without saying so.
 A record that is rescued without such a dependency would lose charged work, or oversell.
 
-**Result.** No seed has found a loss or a wrong answer of the rescue. The sweeps found one wrong count in a report, and one bug that has nothing to do with the setting.
+**Result.** No seed has found a loss or a wrong answer of the rescue. The sweeps found one wrong count in a report, and two bugs that have nothing to do with the setting.
 
 ## What the checkers now take to be true
 
@@ -43,6 +43,8 @@ On builds from before the exceptions to a cut became ranges:
 The first had 117,659 stamps and 5,245 rescues. Of those, 138 came after a call had left, 2,889 after a reply, and 2,846 from a carrier that had lost its own leader meanwhile. Another 626 were lost with their close.
 On real processes, `skylark chaos kill-carrier` passed four runs of four, with about 3,000 checkouts each. The three whose logs were read rescued 8 to 13 records.
 
+On later builds, seeds 1,500 to 3,000 of the first sweep passed, and so did 300 more of each sweep of overrides, and the sweeps of questions and streams.
+
 The scripted simulations of the eager protocol were run once with the setting too, and 14 of 424 failed. Those that were read had a premise that no longer holds, such as that a leader which cannot commit finishes no step, or how many entries ten steps take.
 
 ## What it found
@@ -51,6 +53,7 @@ The scripted simulations of the eager protocol were run once with the setting to
 |---|---|
 | A recovery's report counted one lost action when all had been rescued, since "any orphan shows that one was lost". | Mended in the coordinator. |
 | [A sound replica came back as damaged](bugs/trim-under-an-unsaved-replacement.md), after a cut-off leader's entries were replaced. | Mended. The ambushes make such leaders common. |
+| [A copy that commits needed was slow](bugs/copy-yields-to-a-restarted-voter.md), beside a restarted voter. | Mended. |
 | A shard in mid-move that no override can restart also stops the shards that lease it. | That is [the price](../docs/log-once.md#the-price). The sweep of overrides now allows just that wait. |
 
 Wrong guesses:

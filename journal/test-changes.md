@@ -1619,3 +1619,52 @@ Two tests that were added after `b50c0255` had an assertion changed before that 
 
 - **`test_short_cuts.py`, in `80111623`: stricter.** It keeps its round trip, and also demands it of a model with an unset field.
 - **`faults/even_leaders.rs`, in `702c80fd`: a wrong assertion gave way to a stricter one.** The old line could not pass, since a killed node counts as the leader until a successor leads. It meant 500 ms, and the new one allows 200 under more load.
+
+## A reader's verdicts on the changes from plain steps to logging once
+
+These are a model's verdicts. It wrote none of the changes, and read each commit's diff of tests, checkers and harnesses: nothing was built or run.
+They begin at "Divide one profile of a saturated cluster by stage". No existing ceiling rose, no sweep lost a seed, and no checker was removed.
+
+### Eased
+
+| what changed | why | verdict |
+|---|---|---|
+| "Settle a call between two tries, and close three gaps in forks": after every node is killed, `doubts.test.js` expects `seat-hold/0` to be drawn as untouched. It had demanded that no shard is. | The console draws a shard with no counted loss that way. | **Eased: the test now pins a false claim.** That shard died with all that could have counted its loss. The API lists it as touched, and the incident says that losses are not known. To restore: draw it as not known, and expect no untouched shard. |
+| "A simulated crash of the nodes always loses the result that they have just taken": in Python and TypeScript, a crash after the last step may leave one charge or two. It was one. | A repeat of an unsaved at-least-once call is right, so the old count was luck. | **Eased.** The old count was wrong, but its replacement accepts both outcomes. A repeat of a call whose result was saved would pass at that point. The other six counts and the single key are exact. To restore: pin the count. |
+| "Keep timers and schedules that fall due together from holding up other runs": the test limits the clients' p99 to 150 ms only after the onset. By its author's note, its first form limited the whole span. | The design that met that limit was withdrawn. | **Eased, openly, before it landed.** The onset, which is what issue 66 is about, has no limit on latency. [The journal](timers-due-together.md) gives 580 ms. To restore what can be: limit it to just over its figure. |
+| "Back up and restore by files": `large_backups.rs` runs `rebalance` before it takes a base, and before it resumes a killed backup. Both tests of the layers' writer are gone. | Issue 66 asks for backups by files, and each replica has its own. | **Eased, openly.** The manual and the changelog narrow the promise to the same leader, and a change of leader in mid-backup is still tested. But no test takes a base under another leader, and the 800 random rounds of interruptions and lost chunks have no successor. To restore: test both on the new draft, for exact rows. |
+| "Record a checkout's cost by stage, and describe followers that only log": the deliberate bug `apply-before-an-increment-is-saved` is gone, and its guard stays. | No test caught it. | **Eased, openly.** The guard could be deleted unseen, as [the journal](cost-by-stage.md) says. The setting is off by default. To restore: stall a follower's store during an increment, make it lead, and list the bug again. |
+
+### Follows a change that an issue asks for
+
+| what changed | why | verdict |
+|---|---|---|
+| "Pause a run at a defect, and let an operator retry, settle and fork runs", "Keep a fork from recording a call twice, and test defects under both rules" and "Expect a pause in the last tests of a step's defect": three random workloads, some features, a test of processes, a conformance case and three cases run with `--fail-on-defect`. Four conformance cases expect a pause. | Issue 67: a defect pauses its run. | Follows it. The first group keeps its assertions. The pause is tested as strictly: its reason, the dropped writes, a crash, the deploy and a single charge. **Two gaps:** under the default, random faults meet defects only in `GeneratedRepairs`, and `refused-step-on-busy-key` has no twin that demands a prompt pause. |
+| The first of those, and "Settle a call between two tries, and close three gaps in forks": three checkers learn of retries, settlements and forks. | Issue 67. | As strict wherever no repair is ordered. A reused step must have no action of its own. `validation` matches a settlement by outcome and position but not by run, which could be tighter. |
+| "Keep two batches of a split under way": the sweep of splits demands "split resumed" in place of "split started over". `large_split.rs` forces its start-over by a restore, not a crash. | Issue 66: a split goes on under a new leader. | Follows it. The purge keeps its 200 flushes, and resuming has 100. **One gap:** starting over is now only staged, twice, and no sweep must reach it under random faults. |
+| "Expect a failure's class in its frame" | Issue 67: a failure keeps its class. | Follows it. The whole frame is still compared. |
+| "Teach the simulator to judge and harm a cluster that logs once": a rescued action is durable, and a discard is excused if the action inherited from a rescued record. | Issue 63. | Follows it. Neither applies without a stamp, so eager runs are judged as before. Stamps have a new checker, and healing demands that nothing is still carried. A sweep's coverage now includes its runs that log once, so a rare path might be reached by those alone. |
+| "Let a shard wait for a carrier that no override can restart", after seeds 316 and 358 failed | Issue 63 names that wait as the setting's price. | Follows it. A shard is excused only if all its awaited carriers are excused by the old rule, and it must still heal. For an eager cluster the condition is the same. |
+| "Model the rescue as the protocol makes it": a take need not name a return that had settled. `RescueIgnoresLostVerdicts` is refuted in place of `SettledBeforeCommit`. | Issue 63: the protocol's rule differs from the first model's. | Follows it. `REPLAYS` is looser only for returns that can no longer be discarded. The check of overselling, the scenarios and the crashes are unchanged. |
+
+### As strict, or stricter
+
+| what changed | why | verdict |
+|---|---|---|
+| "Give a recovery election's voters time to regain their votes" and "Let a split go on under a new leader, and read its rows away from the shard's thread": two expected failures lose their marks. | Both bugs are fixed. | Stricter. Their bodies are unchanged, and the first gains five more disk speeds. |
+| "Judge a stamp by the disks, and count no rescued action as lost": a stamp's writer must be on a quorum of disks by then, and commit. It had to be traced as committed. A story stalls its disks later. | A leader can know of a quorum before it traces the commit. The story never reached its point. | As strict for the promise. Both deliberate bugs of stamping are listed with their catchers. |
+| "Sweep on until each kind of rescue has been seen": up to 1,000 seeds, not 100. | The rarest path comes once in a hundred. | As strict. Any violation still fails at once, and every path is still demanded. A path could become ten times rarer unseen. |
+| "Count only the closes that rescue a record, in the kills of a carrier" | An empty close counted. | Stricter. |
+| "Rewrite the same rows in the stories of long splits" and "Keep a split's batch that has overtaken the one before, and describe the bookmark" | The rows must be in the store, and change there. | Stricter: the stories now reach what they guard. |
+| "Compare an idle shard's retention with that of one that is always ticked": within 1.5 s of a control, in place of 33 s. | The 33 s was a guess, and expiry goes in passes. | As strict for idle ticks. The lower limit rose from 29 s to 30. The control itself may take up to 60. |
+| "Plan a fork only if its replay has every step of the history": the console may send the plain kill more than once. | The console repeats an order that is answered with a 428. | As strict. Any abandon still fails the test. |
+| "Correct two guesses in the new tests of repairs": a premise needs over 200 tries, not 300, and `check` must print the run's name, not its reason. | Both were guesses. | As strict for what each test is named for. The reason is now checked only for workers, in `test_checks.py`. |
+| "Wait for the label in the case of a race's loser", "Put the cases that kill every node last in their files" and "Take no result from a call that has seen its cancellation" | A wait could never end, a restart may repeat a later case's call, and the Rust app now uses the SDK's own threads. | As strict. No verdict of a case changed. |
+| "Let workflows and calls write to streams" took the slow tier's mark from `stuck_homes`, and "Keep the stories of stuck homes in the slow tier" gave it back. | A slip. | As strict. |
+| "Interrupt a call that its run has given up, and add deadlines and heartbeats": sagas may have plain steps. | Issue 67. | Stricter. The old sweep draws the same plans. |
+| "Settle an entry's actions in one loop, and find a row's family from one word", "Give each of a host's many nodes a core or two, on which its threads take turns", "Lend the key in the counters' test" and "Describe backups by files" | Fields and signatures changed. | As strict, with the same inputs or more. The hash chains' bound is half as many slots. |
+| "Have the benchmark's readers reconnect, as a browser does" | The ingress may end a body early. | As strict for items, which must each come once and in order. Reconnections are printed, and have no limit. |
+
+"Find why an overload costs a small node its answers" adds an expected failure for [an open bug](bugs/refusals-pass-their-share.md), and marks no test that passed before.
+
+Two stories were changed before they landed, so only their authors' notes and their final form could be read. A question's third build now replies without a step, and the story of followers that only log waits 5 s before it asks who leads. Both now reach what they guard.

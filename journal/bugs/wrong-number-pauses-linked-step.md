@@ -16,6 +16,8 @@ Linked code took every input to be written by some build of its own type, so tha
 Linked code waits for such an input only if no service of the cluster is in workers. That goes for a handler, an effect and a workflow.
 To tell by each input would need a mark in every chain that says which kind of code wrote it.
 
+A defect now [pauses its run](../repair.md) by default, and names the value. An operator can settle the step. So the case runs with `--fail-on-defect`, where the two still differ.
+
 ## Test
 
 `tools/cases/run reports/wrong_number_pauses_linked_step`, and `an_input_beyond_its_integer_type_is_a_defect_if_a_worker_may_have_sent_it`.

@@ -34,7 +34,8 @@ impl Busy {
         let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 2, nodes, beside: None };
         let services: Vec<_> = application.services().iter().map(plan).collect();
         let layout = Arc::new(Layout::plan(&["m0", "m1", "m2"].map(String::from), &services).unwrap());
-        let (application, settings) = (Arc::new(application), Settings::default());
+        let application = Arc::new(application);
+        let settings = Settings { fails_on_defects: Generated::FAILS_ON_DEFECTS, ..Settings::default() };
         let conditions = Conditions { threads: if nodes == 0 { (2, 4) } else { (1, 1) }, ..Conditions::default() };
         let blueprint = Blueprint { seed, layout, application, settings, conditions, narration: narration() };
         let mut busy = Busy { cluster: Cluster::start(blueprint), workload, dice, closed: vec![] };

@@ -1,4 +1,5 @@
-"""A client gives a Python workflow -1, which that passes to a linked step that takes a `u32`. The run must fail, and not wait for good.
+"""A client gives a Python workflow -1, which that passes to a linked step that takes a `u32`. That is a defect, and no wait for another build.
+So where defects fail their steps, the run must fail.
 
 The control sends 1.
 """
@@ -23,7 +24,7 @@ def case(it: lab.Lab) -> tuple[bool, str, str]:
         return run if run["state"] in ("succeeded", "failed", "paused") else None
 
     it.program = os.path.abspath(os.environ["TIDEWATER_BIN"]) + "/transfers"
-    it.up()
+    it.up("cluster", "--fail-on-defect")
     it.worker(CODE)
     it.start("join", 1, 1 if lab.CONTROL else -1)
     run = lab.need(120, settled, "an end or a pause")

@@ -55,11 +55,13 @@ function summary({ shard, cut, took_ms, touched, untouched, unknown = [] }) {
   return `${shard} was cut at entry ${whole(cut)}${back}: ${cost}, ${runs}, ${spared}.`;
 }
 
+/** The shard that was cut is not untouched for having no counts, if those who would have counted went down too. */
 function shardsOf({ touched, untouched, unknown = [] }) {
+  const hasNoCounts = (it) => !it.actions_lost && !it.actions_discarded && !it.workflows_rewound;
   return [
     ...untouched.map((shard) => ({ shard })),
     ...unknown.map((shard) => ({ shard, isUnknown: true })),
-    ...touched,
+    ...touched.map((it) => ({ ...it, isUnknown: unknown.length > 0 && hasNoCounts(it) })),
   ];
 }
 

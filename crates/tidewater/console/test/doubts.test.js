@@ -96,7 +96,7 @@ describe("doubts", () => {
     await tab.open("incidents/recovery", { shard: "seat-hold/0" });
     await tab.shows("#recovery", /rewound workflows not known/);
     assert.ok((await tab.all("#recovery circle.unknown")).includes("checkout/0"));
-    assert.deepEqual(await tab.all("#recovery circle.untouched"), ["seat-hold/0"], "it has lost nothing itself");
+    assert.deepEqual(await tab.all("#recovery circle.untouched"), []);
   });
 
   test("a graph's lines have arrowheads, and its caption turns with it", async () => {

@@ -112,7 +112,8 @@ fn timers_that_fall_due_together_wait_for_room_and_clients_do_not() {
     let (onset, settled) = (crowd.come(CAPACITY / 4, 4), crowd.come(CAPACITY / 4, 4));
 
     let [onset, settled] = [onset, settled].map(|span| crowd.figures(&span, &crowd.stock()));
-    assert!(onset.refused == 0 && settled.refused == 0 && settled.p99_millis < 150, "{onset:?} {settled:?}");
+    assert!(onset.refused == 0 && onset.p99_millis < 650, "{onset:?}");
+    assert!(settled.refused == 0 && settled.p99_millis < 150, "{settled:?}");
     let asked: Vec<_> = last.into_iter().map(|(id, since)| start(&mut crowd, id, since, Until::Ended)).collect();
     crowd.cluster.run_for(30 * MILLISECOND);
     assert!(

@@ -1668,3 +1668,13 @@ They begin at "Divide one profile of a saturated cluster by stage". No existing 
 "Find why an overload costs a small node its answers" adds an expected failure for [an open bug](bugs/refusals-pass-their-share.md), and marks no test that passed before.
 
 Two stories were changed before they landed, so only their authors' notes and their final form could be read. A question's third build now replies without a step, and the story of followers that only log waits 5 s before it asks who leads. Both now reach what they guard.
+
+### After those verdicts
+
+The same model read the later commits.
+
+| what changed | verdict |
+|---|---|
+| "Draw a cut shard as unknown if its witnesses went down too" | **Restored.** The console is fixed, and the test again demands that no shard is untouched. |
+| "Bound the wait in the first second of many timers": the onset's p99 must be under 650 ms. | **As strict as the design allows,** and still looser than the first form's 150. |
+| "Run two more tests of failing defects under that setting": the stories of `reshaping.rs`, and the case `wrong_number_pauses_linked_step` | Follows issue 67, with the same assertions. The stories use `Generated`, whose audit takes a defect for a failure. The case still tells a defect from a wait for another build. **Under the default, a client's wrong number again pauses its run** until an operator acts, as [its page](bugs/wrong-number-pauses-linked-step.md) says. |

@@ -106,6 +106,18 @@ var workerFaults = []Fault{
 	ThenPlanned(WhileSplitting(2, KillWorkersInTurn), Backup), KillMachine, WhileSplitting(3, KillNodesAndWorkers),
 }
 
+const (
+	logOnce = " --log-once"
+	logOnly = " --log-only-followers"
+)
+
+var barrages = []Fault{Barrage(6), Barrage(6), Barrage(6), ReadHistories, Barrage(6), ReadHistories}
+
+var splitsAndBackups = []Fault{
+	ReadHistories, Barrage(2), WhileSplitting(3, Barrage(3)), WhileSplitting(4, Barrage(3)), WhileSplitting(6, Barrage(3)),
+	BackupUnderBlows, Barrage(1),
+}
+
 // Most checkouts of a scenario with "sale" in its name go for stock that sells out.
 func demandIn(scenario string) traffic.Demand {
 	if strings.Contains(scenario, "sale") {
@@ -235,6 +247,25 @@ var scenarios = map[string]scenario{
 	// Syncs this slow let trimmed segments of the WAL pile up, so that they are removed in batches.
 	"slow-syncs": {2500, 100, "--shards 2 --threads 2", []Fault{
 		ReadHistories, ReadHistories, KillEverything, ReadHistories, KillEverythingAndEmptyMachine, ReadHistories, KillEverything, ReadHistories,
+	}},
+	"barrage":                 {1000, 8, six + " --shards 2 --threads 1", barrages},
+	"barrage-once":            {1000, 8, "--shards 2 --threads 2" + logOnce, barrages},
+	"barrage-once-six":        {1000, 8, six + " --shards 4 --threads 1" + logOnce, barrages},
+	"barrage-once-twelve":     {700, 8, "--machines 12 --shards 4 --threads 1" + logOnce, barrages},
+	"barrage-once-dedicated":  {500, 8, dedicated + " --threads 1" + logOnce, barrages},
+	"barrage-once-sale":       {700, 40, six + " --shards 2 --threads 1" + logOnce, barrages},
+	"barrage-splits":          {1000, 40, "--shards 2 --threads 2", splitsAndBackups},
+	"barrage-once-splits":     {1000, 8, "--shards 2 --threads 2" + logOnce, splitsAndBackups},
+	"barrage-once-splits-six": {1000, 40, six + " --shards 2 --threads 1" + logOnce, splitsAndBackups},
+	"barrage-switches": {2000, 8, "--shards 1 --threads 2" + logOnce, []Fault{
+		Switch(""), Switch(logOnce), Barrage(2), Switch(logOnly), Barrage(2), Switch(logOnce), Switch(" --no-speculation"), Switch(logOnce),
+	}},
+	// Followers only log where checkpoints are large, so these need few shards and a high rate.
+	"barrage-log-only": {5000, 8, "--shards 1 --threads 2" + logOnly, []Fault{
+		ReadHistories, KillMachine, Barrage(3), EmptyMachine, PauseMachine, Barrage(3), KillEverythingAndAgeMachine, CutMachine, ReadHistories,
+	}},
+	"barrage-log-only-splits": {4000, 8, "--shards 1 --threads 2" + logOnly, []Fault{
+		ReadHistories, KillMachine, Barrage(2), WhileSplitting(2, Barrage(2)), KillMachine, BackupUnderBlows, Barrage(1),
 	}},
 	// These begin on OLD_SKYLARK.
 	"upgrade-odd-sale": {1000, 8, "--shards 2", []Fault{

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Loads a real cluster, harms its nodes and workers, records every exchange and outside call, and checks the record.
 
-    storm.py app|skylark [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
+    storm.py app|desk|skylark [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
 
 `storm_check.py DIR/record.json` judges a kept record again, and `storm_doctor.py` shows that the checker can fail.
 It exits with 0 if all held, 1 if not, and 2 if it could not run. It needs `unshare`, `ip`, `ss` and `nft`.
@@ -22,6 +22,7 @@ sys.dont_write_bytecode = True
 import lab
 from lab import Cluster, now, run, say
 import storm_check
+from desk_load import Desk
 from storm_loads import App, Shop
 
 OF_NODES = ["kill"] * 4 + ["pause"] * 3 + ["cut", "cut", "deafen", "mute", "cut-link", "reset", "lossy", "terminate", "kill-two", "kill-all"]
@@ -179,12 +180,12 @@ class Storm:
 async def play(root):
     gc.disable()
     say(" ".join(sys.argv[1:]) + f" (seed {options.seed})")
-    load = (App if options.load == "app" else Shop)(0 if options.gentle else options.mishaps)
+    load = {"app": App, "desk": Desk, "skylark": Shop}[options.load](0 if options.gentle else options.mishaps)
     flags = ["--flush-ms", str(options.flush_ms), "--threads", str(options.threads), *load.flags, *options.up.split()]
     cluster = Cluster(load.program, root, options.machines or options.replicas, options.replicas, options.shards, flags)
     cluster.has_fake_clocks, os.environ["STORM_BALLAST"] = options.clocks, str(options.ballast)
     try:
-        await cluster.begin(load.workers)
+        await cluster.begin(load.workers, load.app)
         await load.prepare(cluster.client)
         storm, driving = Storm(options, cluster, load), asyncio.ensure_future(load.drive(options.rate or (60 if load.workers else 300)))
         await asyncio.sleep(2)
@@ -201,7 +202,7 @@ async def play(root):
         record = {
             "load": options.load, "is_gentle": options.gentle, "heals": options.heals and options.lanes == 1, "replicas": options.replicas, "clocks": options.clocks, "reshape": options.reshape,
             "wall": lab.WALL, "mended": mended, "quiet": load.quiet, "ailing": ailing,
-            "faults": storm.faults, "calls": load.calls, "improper": cluster.client.improper, "exchanges": [e.fields() for e in cluster.client.record],
+            "faults": storm.faults, "calls": load.calls, "readings": load.readings, "improper": cluster.client.improper, "exchanges": [e.fields() for e in cluster.client.record],
             "alarms": [*storm.failures, *cluster.alarms(), *(f"{it.name} has exited" for it in cluster.machines + cluster.workers if it.process.poll() is not None)],
         }
         with open(f"{root}/record.json", "w") as file:  # noqa: ASYNC230
@@ -217,7 +218,7 @@ async def play(root):
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("load", choices=["app", "skylark"])
+parser.add_argument("load", choices=["app", "desk", "skylark"])
 parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults, but not their timing")
 for name, default in {"seconds": 45, "rate": 0, "replicas": 3, "machines": 0, "shards": 2, "threads": 2, "flush-ms": 8}.items():
     parser.add_argument(f"--{name}", type=int, default=default)

@@ -13,6 +13,7 @@ from datetime import datetime
 
 sys.dont_write_bytecode = True
 from lab import Exchange
+from desk_check import DeskCheck
 
 NEVER = float("inf")
 ENDED = ("succeeded", "failed", "cancelled")
@@ -589,7 +590,7 @@ def check(record):
     for e in exchanges:
         if e.path == "/v1/cluster" and e.status == 200:
             demand("P65 P250: no replica diverges, with one bad disk at most", not any(it.get("diverged") for it in e.reply["shards"]), e)
-    (AppCheck if record["load"] == "app" else check_skylark)(record, exchanges, demand)
+    {"app": AppCheck, "desk": DeskCheck, "skylark": check_skylark}[record["load"]](record, exchanges, demand)
     return demand
 
 

@@ -33,6 +33,7 @@ class Load:
     """Open-loop stories, each about one run, beside reads."""
 
     flags, workers, most_at_once = [], 0, 900
+    app, readings = "storm_app.py", ()
 
     def __init__(self, mishaps):
         self.tasks, self.is_stopped, self.errors, self.paths = set(), False, [], []

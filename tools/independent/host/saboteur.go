@@ -26,6 +26,7 @@ type Saboteur struct {
 	BackupBegan record.Time
 	shards      []record.Shard // as of the last time that all had caught up
 	excused     []*Node        // killed, and to stay dead while the others catch up
+	felled      []*Node        // killed by the blow that is being dealt
 	stopped     []string       // service shards that an enclosing fault keeps without a quorum
 	highest     int            // checkouts a second, once found
 	drained     []string       // machines

@@ -22,6 +22,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [A schedule that is changed all the time keeps a distant client's change out](busy-schedule-starves-far-client.md) |
+| Broken promise | [A killed run forgets the questions that it had not answered](killed-run-forgets-questions.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [On a small node, refusals take more than their share](refusals-pass-their-share.md) |

@@ -68,7 +68,11 @@ fn lead_from_the_preferred_node(site: &Site) {
 
 /// A cluster whose checkpoints have every echo, and a backup of it.
 fn filled(site: &Site) -> (Process, ClusterInfo, String) {
-    let ((up, info), whole) = (site.up("--flush-ms 0 --shards 1"), site.beside("whole"));
+    filled_with(site, "")
+}
+
+fn filled_with(site: &Site, flags: &str) -> (Process, ClusterInfo, String) {
+    let ((up, info), whole) = (site.up(format!("--flush-ms 0 --shards 1 {flags}").trim()), site.beside("whole"));
     echo(&info, ECHOES);
     lead_from_the_preferred_node(site);
     eventually("the rows are stored", || {
@@ -162,4 +166,15 @@ pub fn a_backup_with_a_base_writes_only_new_rows_and_needs_neither_the_base_nor_
 
     site.run(&format!("backup --out {}", site.beside(""))).ends_with(1, "which is no part of a backup");
     site.run(&format!("backup --out {first} --base {first}")).ends_with(1, "manifest.json");
+}
+
+pub fn a_backup_whose_base_is_from_another_leader_restores_exactly_without_that_base() {
+    let site = Site::new();
+    let ((_up, info, first), second) = (filled_with(&site, "--no-restart"), site.beside("second"));
+    let all = 0..ECHOES.end + 10;
+    echo(&info, ECHOES.end..all.end);
+    signal(leader(&info, "orders/0").pid, Signal::SIGKILL);
+    back_up(&site, &format!("--out {second} --base {first} --hard-links"));
+    fs::remove_dir_all(&first).unwrap();
+    assert_restores(&second, all);
 }

@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         large_backups::a_backup_outlasts_a_planned_restart_and_a_crash_of_a_leader,
         large_backups::a_backup_that_was_killed_is_no_backup_until_the_same_command_has_finished_it,
         large_backups::a_backup_with_a_base_writes_only_new_rows_and_needs_neither_the_base_nor_its_damaged_files,
+        large_backups::a_backup_whose_base_is_from_another_leader_restores_exactly_without_that_base,
         catalog::a_worker_joins_an_empty_server_whose_routes_then_follow_its_manifest,
         catalog::a_new_builds_manifest_is_in_force_until_its_workers_leave_and_one_that_changes_a_kind_is_refused,
         catalog::several_workers_add_their_services_at_once_under_load_and_during_a_growth,

@@ -23,6 +23,7 @@ const PASSING_CODES: [&str; 5] =
 const NAMESPACES: [&str; 2] = ["http://doc.s3.amazonaws.com/2006-03-01", "http://s3.amazonaws.com/doc/2006-03-01/"];
 
 #[derive(Clone, Debug, clap::Args)]
+#[cfg_attr(test, derive(Default))]
 pub struct S3Args {
     /// The server of an s3:// backup, such as `https://s3.eu-west-1.amazonaws.com`. The keys are read from
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN

@@ -222,3 +222,81 @@ fn is_of_a_draft(name: &str) -> bool {
     [UNFINISHED, LOCK].contains(&name)
         || stem.is_some_and(|stem| stem.chars().all(|it| it == '-' || it.is_ascii_hexdigit()))
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_simulator::Dice;
+
+    use super::{super::bucket::S3Args, *};
+
+    const SHARD: ShardId = ShardId(1);
+    const CHUNKS_IN_A_FILE: usize = 3;
+
+    fn folder(path: &Path) -> Location {
+        Location::new(path, &S3Args::default()).unwrap()
+    }
+
+    fn contents(file: u64, chunk: usize) -> Vec<u8> {
+        format!("chunk {chunk} of file {file}").into()
+    }
+
+    /// As a fetch does. `None` if it is cut short before the chunk `stop`. Also says whether the file was reused.
+    fn copy(draft: &Draft, file: u64, stop: usize) -> Option<(Vec<Chunk>, bool)> {
+        let name = FileName { fingerprint: file, bytes: 0, ends_run: true };
+        let reused = draft.reuse(SHARD, name).unwrap();
+        let save = |chunk| (chunk < stop).then(|| draft.save_chunk(SHARD, &contents(file, chunk)).unwrap());
+        let chunks = reused.clone().or_else(|| (0..CHUNKS_IN_A_FILE).map(save).collect())?;
+        draft.note(SHARD, name, &chunks);
+        Some((chunks, reused.is_some()))
+    }
+
+    fn harm_some_files(path: &Path, dice: &mut Dice) {
+        for name in folder(path).list().unwrap().into_iter().filter(|name| name != LOCK) {
+            match dice.below(20) {
+                0 => fs::remove_file(path.join(name)).unwrap(),
+                1 => fs::write(path.join(name), "damaged").unwrap(),
+                _ => {}
+            }
+        }
+    }
+
+    #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
+    fn a_draft_has_exactly_the_files_that_it_was_given_whatever_was_cut_short_lost_or_damaged_before() {
+        let (mut reused, mut copied) = (0, 0);
+        for seed in 0..10 {
+            let (mut dice, place) = (Dice::new(seed), tempfile::tempdir().unwrap());
+            let (mut out, mut base) = (place.path().join("first"), None::<(std::path::PathBuf, BTreeMap<_, _>)>);
+            for attempt in 0..20 {
+                let sharing = Sharing { may_link: dice.chance(0.5), is_trusted: false };
+                let mut draft = Draft::open(folder(&out), None, sharing).unwrap();
+                // In place of the base's manifest.
+                if let Some((path, files)) = &base {
+                    draft.base = Some(folder(path));
+                    draft.known.lock().extend(files.clone());
+                }
+                let mut is_whole = true;
+                for file in attempt / 4..attempt / 4 + 5 {
+                    let stop = if dice.chance(0.2) { dice.below(CHUNKS_IN_A_FILE) } else { CHUNKS_IN_A_FILE };
+                    let Some((chunks, is_reused)) = copy(&draft, file, stop) else {
+                        is_whole = false;
+                        break;
+                    };
+                    let read = Vec::from_iter(chunks.iter().map(|chunk| chunk.read(SHARD, &draft.out).unwrap()));
+                    let given = Vec::from_iter((0..CHUNKS_IN_A_FILE).map(|chunk| contents(file, chunk)));
+                    assert_eq!(read, given, "seed {seed}");
+                    *(if is_reused { &mut reused } else { &mut copied }) += 1;
+                }
+                if dice.chance(0.7) {
+                    draft.save_notes().unwrap();
+                }
+                harm_some_files(&out, &mut dice);
+                if is_whole {
+                    let next = place.path().join(attempt.to_string());
+                    base = Some((std::mem::replace(&mut out, next), draft.known.lock().clone()));
+                }
+            }
+        }
+        assert!(reused > 100 && copied > 100, "{reused} files were reused, and {copied} copied");
+    }
+}

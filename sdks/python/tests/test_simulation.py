@@ -61,7 +61,9 @@ async def count(state: State, step: int) -> int:
 @shop.workflow(expose=True)
 async def buy(flow: Flow, customer: str) -> list[object]:
     first = await flow.call(count, 1, key=customer)
-    return [first, await charge(customer, 5), await flow.call(count, 1, key=customer)]
+    receipt = await charge(customer, 5)
+    await flow.sleep(0.1)  # So the receipt is saved before the next step, and a crash after that cannot lose it.
+    return [first, receipt, await flow.call(count, 1, key=customer)]
 
 
 @shop.workflow(expose=True)
@@ -115,6 +117,19 @@ def test_a_signal_between_two_skips_is_taken(simulation: Simulation) -> None:
     simulation.advance(days=1, hours=1)
     simulation.client.signal(remind, approval, None, id="a")
     assert (simulation.result(remind, id="a"), outside) == ("approved", ["day 1"])
+
+
+def test_a_timer_that_fires_while_the_runs_are_looked_at_is_not_missed() -> None:
+    bedroom = Service("bedroom")
+
+    @bedroom.workflow(expose=True)
+    async def doze(flow: Flow) -> str:
+        for milliseconds in range(40, 200):
+            await flow.sleep(milliseconds / 1000)
+        return "awake"
+
+    with Simulation(bedroom, server=SERVER) as simulation:
+        assert [simulation.run(doze) for _ in range(3)] == ["awake"] * 3
 
 
 def test_a_run_skips_its_own_sleeps_and_backoffs(simulation: Simulation) -> None:
@@ -210,9 +225,7 @@ def test_a_scenario_is_crashed_after_each_step_and_its_state_counts_once(simulat
         charges.append(len(outside))
 
     assert len(simulation.crash_everywhere(scenario)) == 6
-    # A crash of the nodes after the next step loses the charge's result too, unless its flush has ended by then.
-    assert charges.pop(5) in (1, 2)
-    assert charges == [1, 1, 1, 2, 2, 1]
+    assert charges == [1, 1, 1, 2, 2, 1, 1]
 
 
 def test_the_crash_that_breaks_a_scenario_is_named(simulation: Simulation) -> None:

@@ -28,11 +28,13 @@ const count = shop.handler("count", async (state, step) => {
   return total;
 });
 
-const buy = shop.workflow("buy", { expose: true }, async (flow, key) => [
-  await flow.call(count, 1, { key }),
-  await charge(key, 5),
-  await flow.call(count, 1, { key }),
-]);
+const buy = shop.workflow("buy", { expose: true }, async (flow, key) => {
+  const first = await flow.call(count, 1, { key });
+  const receipt = await charge(key, 5);
+  // So the receipt is saved before the next step, and a crash after that cannot lose it.
+  await flow.sleep(100);
+  return [first, receipt, await flow.call(count, 1, { key })];
+});
 const vet = shop.workflow("vet", { expose: true }, async (flow, key) => [
   await flow.call(screen, key, { key }),
   await score(key, 5),
@@ -127,9 +129,7 @@ test("a scenario is crashed after each step, and its state counts once", async (
     assert.deepEqual([await twin.run(buy, "ada"), new Set(outside).size], [[1, "real", 2], 1]);
     charges.push(outside.length);
   });
-  // A crash of the nodes after the next step loses the charge's result too, unless its flush has ended by then.
-  assert.ok([1, 2].includes(charges.splice(5, 1)[0]));
-  assert.deepEqual([crashes.length, charges], [6, [1, 1, 1, 2, 2, 1]]);
+  assert.deepEqual([crashes.length, charges], [6, [1, 1, 1, 2, 2, 1, 1]]);
 });
 
 test("the crash that breaks a scenario is named", async () => {

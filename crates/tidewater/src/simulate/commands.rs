@@ -89,11 +89,14 @@ impl World {
         let (mut timers, mut stuck_for) = (0, 0);
         self.failures.clear();
         loop {
-            let unfinished = self.come_to_rest(None);
+            let (unfinished, timer) = (self.come_to_rest(None), self.cluster.next_timer());
             let Response::Runs { runs, .. } = self.ask(&describe) else { return Err(unknown()) };
+            if timer != self.cluster.next_timer() {
+                continue;
+            }
             let run = runs.first().ok_or_else(unknown)?;
             let failing = self.failures.values().find(|(count, _)| *count >= MOST_FAILURES);
-            let why = match (&run.state, failing, self.cluster.next_timer()) {
+            let why = match (&run.state, failing, timer) {
                 (RunState::Ended { .. }, ..) => return Ok(()),
                 (RunState::Paused { .. }, ..) => String::new(),
                 (_, Some((count, reason)), _) => format!(" A call has failed {count} times: {reason}"),
@@ -124,9 +127,10 @@ impl World {
             while self.is_busy() || self.owed().any(|owed| !is_held_open(owed.since)) {
                 self.turn();
             }
-            let (steps, runs) = (self.crashes.steps.len(), self.unfinished_runs());
+            // Time passes while the shards are asked, so a report is stale if a timer has fired meanwhile.
+            let (steps, timer, runs) = (self.crashes.steps.len(), self.cluster.next_timer(), self.unfinished_runs());
             let is_at_rest = |run: &RunReport| run.is_sleeping || is_in_trouble(run);
-            let is_quiet = !self.is_busy() && steps == self.crashes.steps.len();
+            let is_quiet = !self.is_busy() && steps == self.crashes.steps.len() && timer == self.cluster.next_timer();
             if is_quiet && (runs.iter().all(is_at_rest) || self.owed().any(|owed| is_held_open(owed.since))) {
                 return runs;
             }

@@ -1680,3 +1680,4 @@ The same model read the later commits.
 | "Run two more tests of failing defects under that setting": the stories of `reshaping.rs`, and the case `wrong_number_pauses_linked_step` | Follows issue 67, with the same assertions. The stories use `Generated`, whose audit takes a defect for a failure. The case still tells a defect from a wait for another build. **Under the default, a client's wrong number again pauses its run** until an operator acts, as [its page](bugs/wrong-number-pauses-linked-step.md) says. |
 | "Check logging once, splits and backups under barrages, and questions, streams and repairs in a storm" and "Record that a killed run forgets its open questions" | Stricter. The old storms and scenarios keep their loads and rules. The new open case has a control, and no case that passed is marked. |
 | "Test a base from another leader, and drafts that were cut short or damaged" | **Restored, for exact contents.** A base from a killed leader must restore without that base, and 200 random drafts meet interruptions, losses and damage. Reuse under another leader is no longer promised. |
+| "A simulation does not miss a timer that fires while it looks at the runs; the crash tests' counts are exact again": the workflow sleeps 100 ms after its charge. | **Restored.** The sleep saves the charge's result first, so one charge is the only right count, and all seven are exact. The crash that loses that result is still staged, and must charge twice under one key. The race that the sleep uncovered was fixed in the product, with a test. |

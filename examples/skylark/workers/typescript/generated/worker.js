@@ -12,66 +12,6 @@ import { AsyncResource } from "node:async_hooks";
 
 // ../../../../sdks/typescript/src/failure.ts
 import { inspect } from "node:util";
-var Failure = class extends Error {
-  name = "Failure";
-  kind;
-  keepWrites;
-  newKey;
-  /** Whether some of the work may have been done all the same. */
-  inDoubt = false;
-  constructor(reason, options2 = {}) {
-    super(reason, options2);
-    this.kind = options2.retryable ? "retryable" : "terminal";
-    this.keepWrites = options2.keepWrites ?? false;
-    this.newKey = options2.newKey ?? false;
-  }
-  get reason() {
-    return this.message;
-  }
-};
-var Cancelled = class extends Failure {
-  name = "Cancelled";
-};
-var TimedOut = class extends Failure {
-  name = "TimedOut";
-};
-var Abandoned = class extends Error {
-  name = "Abandoned";
-};
-function shorten(reason) {
-  return reason.slice(0, 4096).toWellFormed();
-}
-function defect(reason) {
-  return { kind: "defect", reason: shorten(reason) };
-}
-function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
-  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
-}
-function toWire(failure) {
-  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
-  if (failure.inDoubt) wire.in_doubt = true;
-  if (failure.keepWrites) wire.keep_writes = true;
-  if (failure.newKey) wire.new_key = true;
-  return wire;
-}
-function failureIn(error) {
-  if (error instanceof AggregateError) {
-    const failures = error.errors.map(failureIn);
-    return failures.includes(void 0) ? void 0 : failures[0];
-  }
-  return error instanceof Failure ? error : void 0;
-}
-function messageOf(error) {
-  return error instanceof Error ? error.message : inspect(error);
-}
-function report(logger, name, error) {
-  try {
-    logger.error(`\`${name}\` threw ${inspect(error)}`);
-    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
-  } catch {
-    return `\`${name}\` threw something that cannot be shown`;
-  }
-}
 
 // ../../../../sdks/typescript/src/json.ts
 import { randomUUID } from "node:crypto";
@@ -224,6 +164,125 @@ function copyObject(object, nothing, depth) {
     }
   }
   return made;
+}
+
+// ../../../../sdks/typescript/src/failure-classes.ts
+var OWN = /* @__PURE__ */ new Set(["name", "message", "stack", "cause", "reason", "kind", "keepWrites", "newKey", "inDoubt"]);
+var received = /* @__PURE__ */ new WeakMap();
+function isData(name) {
+  return !OWN.has(name) && !name.startsWith("_") && name !== "classNames";
+}
+function isRecord(data) {
+  return typeof data === "object" && data !== null && !Array.isArray(data);
+}
+function namesOf(error, bases) {
+  const names = [];
+  let prototype = Reflect.getPrototypeOf(error);
+  for (; prototype && !bases.includes(prototype); prototype = Reflect.getPrototypeOf(prototype)) {
+    names.push(prototype.constructor.name);
+  }
+  return received.get(error)?.names ?? names;
+}
+function dataOf(failure) {
+  const [earlier = null, data] = [received.get(failure)?.data, {}];
+  for (const [name, value] of Object.entries(failure).filter(([name2]) => isData(name2))) {
+    try {
+      if (value !== void 0) data[name] = copy(value, null);
+    } catch (error) {
+      process.emitWarning(`\`${failure.constructor.name}.${name}\` is left out: ${String(error)}`);
+    }
+  }
+  return Object.keys(data).length > 0 ? { ...isRecord(earlier) && earlier, ...data } : earlier;
+}
+function giveClass(failure, wire) {
+  if (!wire) return failure;
+  received.set(failure, wire);
+  const fields = Object.entries(isRecord(wire.data) ? wire.data : {}).filter(([it]) => isData(it) && !(it in failure));
+  return Object.assign(failure, Object.fromEntries(fields), { name: wire.names[0] ?? failure.name });
+}
+function isInstance(value, kind) {
+  if (typeof value !== "object" || value === null) return false;
+  if (Object.prototype.isPrototypeOf.call(kind.prototype, value)) return true;
+  if (!received.get(value)?.names.includes(kind.name)) return false;
+  const own = Reflect.getPrototypeOf(value);
+  if (Object.prototype.isPrototypeOf.call(own, kind.prototype)) Reflect.setPrototypeOf(value, kind.prototype);
+  return true;
+}
+
+// ../../../../sdks/typescript/src/failure.ts
+var Failure = class _Failure extends Error {
+  static [Symbol.hasInstance](value) {
+    return isInstance(value, this);
+  }
+  name = "Failure";
+  kind;
+  keepWrites;
+  newKey;
+  /** Whether some of the work may have been done all the same. */
+  inDoubt = false;
+  constructor(reason, options2 = {}) {
+    super(reason, options2);
+    this.kind = options2.retryable ? "retryable" : "terminal";
+    this.keepWrites = options2.keepWrites ?? false;
+    this.newKey = options2.newKey ?? false;
+  }
+  get reason() {
+    return this.message;
+  }
+  /** The names of the class that was thrown and of its bases, even if this program lacks them. */
+  get classNames() {
+    return namesOf(this, [_Failure.prototype, Cancelled.prototype, TimedOut.prototype]);
+  }
+};
+var Cancelled = class extends Failure {
+  name = "Cancelled";
+};
+var TimedOut = class extends Failure {
+  name = "TimedOut";
+};
+var Abandoned = class extends Error {
+  name = "Abandoned";
+};
+function shorten(reason) {
+  return reason.slice(0, 4096).toWellFormed();
+}
+function defect(reason) {
+  return { kind: "defect", reason: shorten(reason) };
+}
+function fromWire({ kind, reason, in_doubt: inDoubt = false, class: named2 }) {
+  return giveClass(Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt }), named2);
+}
+function asFailure(logger, name, error) {
+  const names = error instanceof Error ? namesOf(error, [Error.prototype]) : [];
+  const named2 = names.length > 0 ? { names, data: null } : void 0;
+  return failureIn(error) ?? giveClass(new Failure(report(logger, name, error), { retryable: true }), named2);
+}
+function toWire(failure) {
+  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  if (failure.newKey) wire.new_key = true;
+  const names = failure.classNames;
+  if (names.length > 0) wire.class = { names, data: dataOf(failure) };
+  return wire;
+}
+function failureIn(error) {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(void 0) ? void 0 : failures[0];
+  }
+  return error instanceof Failure ? error : void 0;
+}
+function messageOf(error) {
+  return error instanceof Error ? error.message : inspect(error);
+}
+function report(logger, name, error) {
+  try {
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
+  } catch {
+    return `\`${name}\` threw something that cannot be shown`;
+  }
 }
 
 // ../../../../sdks/typescript/src/rest.ts
@@ -680,20 +739,33 @@ function describe(schema) {
   }
 }
 
+// ../../../../sdks/typescript/src/streams.ts
+function checkStream(stream2) {
+  if (stream2?.kind !== "stream") throw new TypeError("this is no stream. Declare one as `stream(name, schema)`");
+}
+function emitMessage(stream2, value) {
+  checkStream(stream2);
+  return ["emit", stream2.name, write(stream2.schema, value)];
+}
+
 // ../../../../sdks/typescript/src/calls.ts
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
 var MOST_QUEUED = 16;
 var MOST_QUEUED_AT_A_STANDSTILL = 4;
 var ABORT_MS = 100;
 var Details = class {
-  constructor(key, detail, aborter, queued) {
+  constructor(key, detail, aborter, queued, emit, heartbeat) {
     this.queued = queued;
+    this.emit = emit;
+    this.heartbeat = heartbeat;
     this.idempotencyKey = typeof detail === "string" ? detail : void 0;
     this.afterRestore = typeof detail === "boolean" ? detail : void 0;
     this.#key = key;
     this.#aborter = aborter;
   }
   queued;
+  emit;
+  heartbeat;
   idempotencyKey;
   afterRestore;
   #key;
@@ -721,7 +793,7 @@ var Details = class {
   }
 };
 function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
-  const { definitions, logger, calls, overdueCalls, queuedCalls } = connection.host;
+  const { definitions, logger, calls: calls2, overdueCalls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -736,17 +808,25 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
     return;
   }
-  const mostQueued = Math.min(Math.max(calls.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
+  const mostQueued = Math.min(Math.max(calls2.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
   if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= mostQueued) {
     connection.finish(id, ["busy"]);
     return;
   }
   const aborter = new AbortController();
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
+  let hasBeaten = false;
+  const heartbeat = () => void (hasBeaten = true);
+  const emit = (stream2, value) => {
+    const message = emitMessage(stream2, value);
+    if (calls2.has(giveUp)) connection.send(id, message);
+  };
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit, heartbeat);
   const end = (reply) => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);
-    if (calls.delete(giveUp)) connection.finish(id, reply);
+    if (!calls2.delete(giveUp)) return;
+    connection.interrupts.delete(id);
+    connection.finish(id, reply);
   };
   const giveUp = (why) => {
     end(["unclear", why]);
@@ -761,11 +841,18 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
     connection.host.noteOverdue(giveUp, { connection, id, isAwaited });
   };
   const stop = () => {
+    if (hasBeaten && !call.isInterrupted) {
+      hasBeaten = false;
+      connection.send(id, ["heartbeat"]);
+      timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
+      return;
+    }
     timer = setTimeout(tellOfDelay, ABORT_MS);
     aborter.abort(new Abandoned(late));
   };
   let timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
-  calls.add(giveUp);
+  calls2.add(giveUp);
+  connection.interrupts.set(id, aborter);
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then((reply) => {
     end(call.isInterrupted ? ["unclear", late] : reply);
   });
@@ -790,6 +877,7 @@ async function replyOf(definition, code, logger) {
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
+    if (definition.isPlain) return ["failed", [], toWire(asFailure(logger, name, error))];
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {
@@ -824,7 +912,7 @@ function loadCluster(path, { asOperator = false } = {}) {
   }
 }
 function named(cluster = process.env.TIDEWATER_CLUSTER ?? "") {
-  return cluster === "" ? void 0 : cluster;
+  return process.env.TIDEWATER_CHECK ?? (cluster === "" ? void 0 : cluster);
 }
 function find(cluster) {
   const where = named(cluster);
@@ -844,6 +932,214 @@ function hostAndPort(address) {
   const [, host, port] = /^\[?([^/\]]+)\]?:(\d+)$/.exec(address) ?? [];
   if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
   return { host, port: Number(port) };
+}
+
+// ../../../../sdks/typescript/src/questions.ts
+function checkQuestion(question2) {
+  if (question2?.kind !== "question") {
+    throw new TypeError("this is no question. Declare one as `question(name, { value, reply })`");
+  }
+}
+var Asked = class {
+  /** @internal */
+  constructor(run, question2, number, value) {
+    this.value = value;
+    this.#run = run;
+    this.#question = question2;
+    this.#number = number;
+  }
+  value;
+  #run;
+  #question;
+  #number;
+  #isAnswered = false;
+  /** Gives the client this reply, once all that led to it is durable. */
+  reply(reply) {
+    this.#answer("reply", write(this.#question.reply, reply));
+  }
+  /**
+   * Tells the client no, and why. The run goes on.
+   *
+   * The client takes it that nothing has changed. So refuse before any step has changed something, or after its undo.
+   */
+  refuse(reason) {
+    this.#answer("refuse", shorten(typeof reason === "string" ? reason : messageOf(reason)));
+  }
+  #answer(kind, content) {
+    if (this.#run.hasLost) return;
+    if (this.#isAnswered) {
+      throw new Error(`this \`${this.#question.name}\` has its answer already. Call \`reply\` or \`refuse\` once`);
+    }
+    this.#isAnswered = true;
+    this.#run.command([kind, this.#number, content]);
+  }
+};
+
+// ../../../../sdks/typescript/src/plain.ts
+import { AsyncLocalStorage } from "node:async_hooks";
+
+// ../../../../sdks/typescript/src/context.ts
+import { promiseHooks } from "node:v8";
+var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
+var serial = 0;
+var current;
+var newest;
+var returnedTo;
+function newContext(owner, awaited) {
+  const context = {
+    owner,
+    serial: serial++,
+    results: resultsReceived(),
+    discarded: 0n,
+    awaited: awaited?.[CONTEXT],
+    isReaction: awaited !== void 0,
+    isSettled: false,
+    reads: 0,
+    wrapped: void 0,
+    origin: owner === owner.run.root ? void 0 : current,
+    adopter: void 0,
+    isAdopted: false,
+    followsJob: false,
+    hasBegunOwnJob: false
+  };
+  current?.owner.addContext(context);
+  return context;
+}
+function trackPromises(prototype) {
+  promiseHooks.createHook({
+    init(promise, parent) {
+      if (!current) return;
+      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
+      newest = promise[CONTEXT] = newContext(current.owner, parent);
+      returnedTo = void 0;
+      const { awaited } = newest;
+      if (awaited && !current.isReaction) noteAdoption(awaited, current);
+    },
+    before(promise) {
+      current = promise[CONTEXT];
+      returnedTo = newest = void 0;
+      if (!current?.awaited) return;
+      add(current, passedOnBy(current.awaited));
+      current.followsJob ||= followsJob(current.awaited);
+      current.awaited = void 0;
+    },
+    settled(promise) {
+      const context = promise[CONTEXT];
+      if (current && context !== current) returnedTo = context;
+      if (!context) return;
+      if (context === current) add(context, passedOnBy(context.wrapped));
+      context.isSettled = true;
+      noteIfShared(context);
+      context.adopter = context.wrapped = void 0;
+    },
+    after() {
+      if (current && returnedTo) {
+        add(returnedTo, current.results);
+        noteIfShared(returnedTo);
+        if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
+        current.followsJob ||= returnedTo.isAdopted;
+      }
+      current = returnedTo = newest = void 0;
+    }
+  });
+  const native = queueMicrotask;
+  globalThis.queueMicrotask = (callback) => {
+    if (current) void Promise.resolve().then(callback);
+    else native(callback);
+  };
+}
+function noteAdoption(job, { owner: by, serial: serial2, origin }) {
+  if (serial2 > job.serial) return;
+  if (job.owner === by) {
+    job.isAdopted = true;
+    if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
+  }
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = { owner: by, serial: serial2 };
+}
+function followsJob(context) {
+  return context.followsJob || context.isAdopted && context.isSettled;
+}
+function add(context, results) {
+  if (context && results !== 0n) context.results |= results;
+}
+function passedOnBy(context) {
+  if (!context) return 0n;
+  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
+}
+function currentContext() {
+  return current;
+}
+function contextOf(promise) {
+  return promise[CONTEXT];
+}
+function noteLookAt(promise) {
+  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
+  newest = void 0;
+}
+function countRead(promise) {
+  const context = promise[CONTEXT];
+  if (!context || !current?.isReaction) return;
+  context.reads++;
+  noteIfShared(context);
+}
+function noteIfShared({ isSettled, reads, owner, results }) {
+  if (isSettled && reads > 1) owner.run.sharedResults |= results;
+}
+function runAs(owner, code) {
+  const outer = current;
+  current = Object.assign(newContext(owner), { isReaction: true });
+  try {
+    return code();
+  } finally {
+    current = outer;
+  }
+}
+function resultsReceived() {
+  return current?.results ?? 0n;
+}
+function resultsIn(promise) {
+  return passedOnBy(promise[CONTEXT]);
+}
+function addResults(promise, results) {
+  add(promise[CONTEXT], results);
+}
+
+// ../../../../sdks/typescript/src/plain.ts
+var ENDLESS = { attempts: Infinity, firstPauseMs: 1e3, longestPauseMs: 6e4 };
+var BY_ARGUMENTS = "tidewater.arguments:";
+var calls = new AsyncLocalStorage();
+function attemptWith(code) {
+  return (parameters, call) => calls.run(call, code, ...parameters ?? []);
+}
+function plainStep(declared, { retry = ENDLESS, undo, deadlineMs }, code) {
+  const { name, service: service2 } = declared;
+  checkCalling(name, service2, retry, undo);
+  if (deadlineMs !== void 0 && !(deadlineMs > 0))
+    throw new RangeError(`the deadline of \`${name}\` must be above 0`);
+  const send = (flow, parameters) => {
+    const given = parameters.slice(0, parameters.findLastIndex((it) => it !== void 0) + 1);
+    const input = given.length > 0 || declared.input ? given : null;
+    const key = undo ? BY_ARGUMENTS + flow.id : flow.id;
+    const tries = flow.call(declared, input, { key, retry, undo: undo?.declared });
+    return deadlineMs ? flow.timeout(deadlineMs, tries) : tries;
+  };
+  const step = (...parameters) => {
+    const flow = currentContext()?.owner.run.flow;
+    if (flow) return send(flow, parameters);
+    if (!code) throw new TypeError(`another program has the code of \`${name}\`, so only a workflow can call it`);
+    return code(...parameters);
+  };
+  Object.defineProperty(step, "name", { value: name });
+  return Object.assign(step, { declared, send });
+}
+function checkCalling(name, service2, retry, undo) {
+  if (undo && undo.declared?.service !== service2) {
+    throw new TypeError(`the undo of \`${name}\` must be a plain step of the same service`);
+  }
+  const isSetting = ([key, value]) => key in ENDLESS && typeof value === "number" && value >= (key === "attempts" ? 1 : 0);
+  if (typeof retry !== "object" || retry === null || !Object.entries(retry).every(isSetting)) {
+    throw new TypeError(`the \`retry\` of \`${name}\` must be such as \`{ attempts: 3, firstPauseMs: 100 }\``);
+  }
 }
 
 // ../../../../sdks/typescript/src/signal-check.ts
@@ -874,7 +1170,7 @@ var SignalCheck = class {
 
 // ../../../../sdks/typescript/src/signatures.ts
 var ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
-var OF_A_CALL = "key|signal|queued|idempotencyKey|afterRestore";
+var OF_A_CALL = "key|signal|queued|emit|heartbeat|idempotencyKey|afterRestore";
 var PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
 var NOT_JSON = /* @__PURE__ */ new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
 function checkedCode(name, code, most) {
@@ -954,13 +1250,15 @@ var Part = class {
   }
 };
 var Row = class extends Part {
-  constructor(service2, name, row, schema, takesObjects) {
+  constructor(service2, name, row, schema, takesObjects, lifetimeSeconds2) {
     super(service2, name, row);
     this.schema = schema;
     this.takesObjects = takesObjects;
+    this.lifetimeSeconds = lifetimeSeconds2;
   }
   schema;
   takesObjects;
+  lifetimeSeconds;
 };
 var Counter = class _Counter extends Part {
   kind = "counter";
@@ -984,7 +1282,7 @@ function within(value, largest) {
   if (isInteger && value >= 0 && value <= largest) return value;
   throw new RangeError(`expected an integer from 0 to ${largest}, and found ${value}`);
 }
-function add(one, other) {
+function add2(one, other) {
   const isExact = typeof one === "number" && typeof other === "number" && Number.isSafeInteger(one + other);
   return isExact ? one + other : narrowed(BigInt(one) + BigInt(other));
 }
@@ -1083,6 +1381,7 @@ var State = class {
       throw new BadValue(why);
     }
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
+    if (row.lifetimeSeconds) this.uses.push(["lifetime", own.name, own.row, row.lifetimeSeconds]);
     this.uses.push(["set", own.name, own.row, written2]);
   }
   /** Removes a row, if there is one. */
@@ -1098,7 +1397,7 @@ var State = class {
       const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
       const total = this.#total(own);
       if (total === void 0) return await this.#ask(use);
-      const fits = add(total, amount) <= of;
+      const fits = add2(total, amount) <= of;
       if (fits) this.#change(own, amount);
       this.uses.push([...use, fits]);
       return fits;
@@ -1199,7 +1498,7 @@ var State = class {
     this.#written?.forEach((found, id) => left.set(id, found));
     const counters = this.#hints.sent.counters ?? {};
     this.#changes?.forEach((change, name) => {
-      if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
+      if (Object.hasOwn(counters, name)) counters[name] = add2(counters[name] ?? 0, change);
     });
   }
   #counted(read2) {
@@ -1217,13 +1516,13 @@ var State = class {
   }
   #total(counter) {
     const total = hinted(counter, this.#hints.sent.counters);
-    return total === void 0 ? void 0 : add(total, this.#changes?.get(counter.id) ?? 0);
+    return total === void 0 ? void 0 : add2(total, this.#changes?.get(counter.id) ?? 0);
   }
   #change(counter, amount) {
-    (this.#changes ??= /* @__PURE__ */ new Map()).set(counter.id, add(this.#changes.get(counter.id) ?? 0, amount));
+    (this.#changes ??= /* @__PURE__ */ new Map()).set(counter.id, add2(this.#changes.get(counter.id) ?? 0, amount));
   }
-  #ask(question) {
-    this.#send(["read", this.uses, question]);
+  #ask(question2) {
+    this.#send(["read", this.uses, question2]);
     this.uses = [];
     this.#hints.sent = {};
     this.#hints.left = void 0;
@@ -1233,6 +1532,11 @@ var State = class {
 };
 
 // ../../../../sdks/typescript/src/service.ts
+function lifetimeSeconds({ lifetimeMs }) {
+  if (lifetimeMs === void 0) return void 0;
+  if (lifetimeMs >= 1e3 && lifetimeMs <= 36500 * 864e5) return Math.ceil(lifetimeMs / 1e3);
+  throw new RangeError(`a lifetime is from a second to 100 years, and this is ${lifetimeMs} ms`);
+}
 function checkedName(name) {
   if (typeof name === "string" && /^(?!\.)[\w.-]{1,64}$/.test(name)) return name;
   throw new TypeError(`"${name}" is no name: use 1 to 64 of A-Z, a-z, 0-9, ".", "_" and "-", and no dot first`);
@@ -1264,6 +1568,11 @@ var Elsewhere = class {
   /** One of its handlers or effects. */
   step(name, schemas = {}) {
     return { kind: "step", ...this.#declared(name, schemas) };
+  }
+  /** One of its plain steps. */
+  function(name, options2 = {}) {
+    checkOptions(name, options2, ["input", "output", "retry", "undo", "deadlineMs"]);
+    return plainStep(this.step(name, options2), options2);
   }
   /** One of its workflows. */
   workflow(name, schemas = {}) {
@@ -1314,10 +1623,32 @@ var Service = class {
     this.#reserve(limiter.name, { ...limit });
     return limiter;
   }
+  step(name, second, third) {
+    if (typeof name !== "string") throw new TypeError('a step needs a name first, as in `step("charge", charge)`');
+    const options2 = third ? second : {};
+    checkOptions(name, options2, ["input", "output", "retry", "undo", "deadlineMs", "timeLimitMs", "limit"]);
+    const type = options2.input && Reflect.get(bareDescription(options2.input) ?? {}, "type");
+    if (type !== void 0 && type !== "array") {
+      throw new TypeError(`the \`input\` of \`${name}\` is of all its arguments, so write \`z.tuple([...])\``);
+    }
+    const code = checkedCode(name, third ?? second, Infinity);
+    const declared = { ...this.#names.step(name, options2), isOwn: true };
+    const step = plainStep(declared, options2, code);
+    const { attempts = 10 } = options2.timeLimitMs ? options2.retry ?? ENDLESS : ENDLESS;
+    const settings = {
+      kind: "idempotent",
+      attempts: attempts === Infinity ? null : positive("attempts", attempts),
+      deadline_ms: null,
+      may_repeat_after_restore: true,
+      interruptible: true
+    };
+    this.#effect(name, { ...options2, call: attemptWith(code) }, void 0, settings, true);
+    return step;
+  }
   handler(name, second, third) {
     const options2 = third ? second : {};
     checkOptions(name, options2, ["input", "output", "limit", "query", "readsOutside", "timeLimitMs"]);
-    const step = this.#names.step(name, options2);
+    const step = { ...this.#names.step(name, options2), isOwn: true };
     const settings = {
       query: Boolean(options2.query),
       reads_outside: Boolean(options2.readsOutside),
@@ -1331,13 +1662,16 @@ var Service = class {
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
-    checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views"]);
+    checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views", "questions", "streams"]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options2), takesNoInput: code.length < 2 && !options2.input };
     for (const it of options2.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
     const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
+    if (options2.questions)
+      Object.assign(settings, { questions: Object.fromEntries(options2.questions.map(describeQuestion)) });
+    if (options2.streams) Object.assign(settings, { streams: Object.fromEntries(options2.streams.map(describeStream)) });
     this.#define({ ...workflow, section: "workflows", settings, code }, options2.limit);
     for (const it of options2.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
@@ -1353,12 +1687,13 @@ var Service = class {
   }
   /** An effect whose outside drops repeated calls by a key. */
   idempotent(name, effect) {
-    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore"]);
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore", "interruptible"]);
     return this.#effect(name, effect, void 0, {
       kind: "idempotent",
       attempts: positive("attempts", effect.attempts),
       deadline_ms: positive("deadlineMs", effect.deadlineMs, Number.MAX_SAFE_INTEGER),
-      may_repeat_after_restore: Boolean(effect.mayRepeatAfterRestore)
+      may_repeat_after_restore: Boolean(effect.mayRepeatAfterRestore),
+      ...effect.interruptible && { interruptible: true }
     });
   }
   /** @internal */
@@ -1377,8 +1712,8 @@ var Service = class {
     const limits = this.#limits.size > 0 && { limits: Object.fromEntries(this.#limits) };
     return { shards: this.#shards, handlers, effects, workflows, ...limits };
   }
-  #effect(name, effect, resolve2, settings) {
-    const step = this.#names.step(name, effect);
+  #effect(name, effect, resolve2, settings, isPlain2 = false) {
+    const step = { ...this.#names.step(name, effect), isOwn: true };
     for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {
@@ -1393,6 +1728,7 @@ var Service = class {
         code: effect.record && checkedCode("record", effect.record, 3),
         call: checkedOutside("call", effect.call),
         resolve: resolve2,
+        isPlain: isPlain2,
         answer: effect.answer ?? (effect.record ? void 0 : effect.output)
       },
       effect.limit
@@ -1410,7 +1746,8 @@ var Service = class {
   }
   #rows(name, second = {}, third = {}) {
     const [schema, options2] = "~standard" in second ? [second, third] : [void 0, { ...second, ...third }];
-    checkOptions(this.#claim(name), options2, ["unchecked"]);
+    checkOptions(this.#claim(name), options2, ["unchecked", "lifetimeMs"]);
+    const seconds = lifetimeSeconds(options2);
     const description = () => schema ? bareDescription(schema) : {};
     let known;
     const takesObjects = () => known ??= Boolean(options2.unchecked) || !declaresNoFields(description());
@@ -1419,7 +1756,7 @@ var Service = class {
       if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
         throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
     });
-    return (row) => new Row(this.name, name, row, schema, takesObjects);
+    return (row) => new Row(this.name, name, row, schema, takesObjects, seconds);
   }
   #claim(name) {
     if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
@@ -1430,6 +1767,15 @@ var Service = class {
 function service(name, options2 = {}) {
   checkOptions(name, options2, ["shards"]);
   return new Service(name, options2.shards);
+}
+function describeQuestion(it) {
+  checkQuestion(it);
+  checkNullDefaults(it.name, it.value);
+  return [it.name, { value: describe(it.value), reply: describe(it.reply) }];
+}
+function describeStream(it) {
+  checkStream(it);
+  return [it.name, describe(it.schema)];
 }
 
 // ../../../../sdks/typescript/src/local.ts
@@ -1499,135 +1845,7 @@ import tls from "node:tls";
 // ../../../../sdks/typescript/src/ambient.ts
 import crypto from "node:crypto";
 import { syncBuiltinESMExports } from "node:module";
-
-// ../../../../sdks/typescript/src/context.ts
-import { promiseHooks } from "node:v8";
-var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
-var serial = 0;
-var current;
-var newest;
-var returnedTo;
-function newContext(owner, awaited) {
-  const context = {
-    owner,
-    serial: serial++,
-    results: resultsReceived(),
-    discarded: 0n,
-    awaited: awaited?.[CONTEXT],
-    isReaction: awaited !== void 0,
-    isSettled: false,
-    reads: 0,
-    wrapped: void 0,
-    origin: owner === owner.run.root ? void 0 : current,
-    adopter: void 0,
-    isAdopted: false,
-    followsJob: false,
-    hasBegunOwnJob: false
-  };
-  current?.owner.addContext(context);
-  return context;
-}
-function trackPromises(prototype) {
-  promiseHooks.createHook({
-    init(promise, parent) {
-      if (!current) return;
-      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
-      newest = promise[CONTEXT] = newContext(current.owner, parent);
-      returnedTo = void 0;
-      const { awaited } = newest;
-      if (awaited && !current.isReaction) noteAdoption(awaited, current);
-    },
-    before(promise) {
-      current = promise[CONTEXT];
-      returnedTo = newest = void 0;
-      if (!current?.awaited) return;
-      add2(current, passedOnBy(current.awaited));
-      current.followsJob ||= followsJob(current.awaited);
-      current.awaited = void 0;
-    },
-    settled(promise) {
-      const context = promise[CONTEXT];
-      if (current && context !== current) returnedTo = context;
-      if (!context) return;
-      if (context === current) add2(context, passedOnBy(context.wrapped));
-      context.isSettled = true;
-      noteIfShared(context);
-      context.adopter = context.wrapped = void 0;
-    },
-    after() {
-      if (current && returnedTo) {
-        add2(returnedTo, current.results);
-        noteIfShared(returnedTo);
-        if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
-        current.followsJob ||= returnedTo.isAdopted;
-      }
-      current = returnedTo = newest = void 0;
-    }
-  });
-  const native = queueMicrotask;
-  globalThis.queueMicrotask = (callback) => {
-    if (current) void Promise.resolve().then(callback);
-    else native(callback);
-  };
-}
-function noteAdoption(job, { owner: by, serial: serial2, origin }) {
-  if (serial2 > job.serial) return;
-  if (job.owner === by) {
-    job.isAdopted = true;
-    if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
-  }
-  if (!job.isSettled && !job.owner.contains(by)) job.adopter = { owner: by, serial: serial2 };
-}
-function followsJob(context) {
-  return context.followsJob || context.isAdopted && context.isSettled;
-}
-function add2(context, results) {
-  if (context && results !== 0n) context.results |= results;
-}
-function passedOnBy(context) {
-  if (!context) return 0n;
-  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
-}
-function currentContext() {
-  return current;
-}
-function contextOf(promise) {
-  return promise[CONTEXT];
-}
-function noteLookAt(promise) {
-  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
-  newest = void 0;
-}
-function countRead(promise) {
-  const context = promise[CONTEXT];
-  if (!context || !current?.isReaction) return;
-  context.reads++;
-  noteIfShared(context);
-}
-function noteIfShared({ isSettled, reads, owner, results }) {
-  if (isSettled && reads > 1) owner.run.sharedResults |= results;
-}
-function runAs(owner, code) {
-  const outer = current;
-  current = Object.assign(newContext(owner), { isReaction: true });
-  try {
-    return code();
-  } finally {
-    current = outer;
-  }
-}
-function resultsReceived() {
-  return current?.results ?? 0n;
-}
-function resultsIn(promise) {
-  return passedOnBy(promise[CONTEXT]);
-}
-function addResults(promise, results) {
-  add2(promise[CONTEXT], results);
-}
-
-// ../../../../sdks/typescript/src/ambient.ts
-var OWN = "";
+var OWN2 = "";
 var SDK = new URL(".", import.meta.url).href;
 function fractionOf(draw) {
   return Number(draw.readBigUInt64BE() >> 11n) / 2 ** 53;
@@ -1650,7 +1868,7 @@ function packageCalling(guard) {
   const file = holder.stack ?? "";
   Object.assign(Error, { prepareStackTrace, stackTraceLimit });
   if (file.startsWith("node:") || file.startsWith(SDK)) return void 0;
-  return /.*node_modules[/\\]((?:@[^/\\]+[/\\])?[^/\\]+)/.exec(file)?.[1] ?? OWN;
+  return /.*node_modules[/\\]((?:@[^/\\]+[/\\])?[^/\\]+)/.exec(file)?.[1] ?? OWN2;
 }
 function replace(owner, name, standIn) {
   const real = Reflect.get(owner, name);
@@ -1661,7 +1879,7 @@ function replace(owner, name, standIn) {
   Object.defineProperty(owner, name, { value: Object.assign(guard, real), writable: true, configurable: true });
 }
 function steadyClock(read2) {
-  return (run, caller, parameters) => caller() === OWN ? read2(run.time, parameters) : void 0;
+  return (run, caller, parameters) => caller() === OWN2 ? read2(run.time, parameters) : void 0;
 }
 function replaceClocks() {
   replace(Date, "now", (run) => run.time);
@@ -2149,6 +2367,8 @@ var Run = class {
   isReplaying = false;
   isOver = false;
   unfit;
+  /** A plain step is sent through it. */
+  flow;
   #isActive = false;
   #isReading = false;
   #draws = 0;
@@ -2184,7 +2404,7 @@ var Run = class {
     const draws = this.#otherDraws ??= /* @__PURE__ */ new Map();
     const count = (draws.get(name) ?? 0) + 1;
     draws.set(name, count);
-    this.#hasUntoldDraws ||= name === OWN;
+    this.#hasUntoldDraws ||= name === OWN2;
     return createHash("sha256").update(`${this.seed}:${name}:${count}`).digest();
   }
   read(number, schema, sent) {
@@ -2252,7 +2472,7 @@ var Run = class {
         const endsReplay = decisions.length === activations.length - 2;
         if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
         if (this.#hasUntoldDraws && !this.isOver) {
-          this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN) ?? 0]);
+          this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN2) ?? 0]);
           this.#hasUntoldDraws = false;
         }
         decisions.push(this.#commands);
@@ -2281,8 +2501,14 @@ var Run = class {
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
     try {
       const result = hasSucceeded ? this.read(number, wait.schema, value) : fromWire(value);
-      wait.task.settle(hasSucceeded, result);
+      wait.task.settle(hasSucceeded, hasSucceeded && wait.present ? wait.present(result, number) : result);
     } catch (error) {
+      if (wait.present && error instanceof BadValue && !(error instanceof LossyValue)) {
+        this.#held.delete(number);
+        this.command(["refuse", number, shorten(`the question is malformed: ${error.message}`)]);
+        wait.sendAgain();
+        return true;
+      }
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
     }
     return true;
@@ -2342,18 +2568,23 @@ var Run = class {
     if (!this.isOver) this.#commands.push(command);
   }
   /** Sends a command that has a result. `name` says what the result comes from. */
-  open(kind, details, name, schema) {
+  open(kind, details, name, schema, present) {
     const task = new Task();
     task.giveUp = () => void 0;
     if (this.hasLost) return task;
-    const number = ++this.#number;
+    let number = ++this.#number;
     const steps = kind === "chain" ? details[2] : [];
     for (const receipt of this.#receipts.before(steps, resultsReceived())) {
       this.command(["patch", receipt, false]);
     }
     this.command([kind, number, ...details]);
     const isWork = [WORK.has(kind), steps.length > 1];
-    const wait = { name, schema, task, isWork, kind, steps };
+    const sendAgain = () => {
+      number = ++this.#number;
+      this.command([kind, number, ...details]);
+      this.#waits.set(number, wait);
+    };
+    const wait = { name, schema, task, isWork, kind, steps, present, sendAgain };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
@@ -2377,8 +2608,8 @@ var Run = class {
   }
   /** Ends the code, and first gives up every result that has not reached the caller. */
   end(command) {
-    const received = resultsReceived();
-    for (const number of this.#heard) if (!(received >> BigInt(number) & 1n)) this.command(["lost", number]);
+    const received2 = resultsReceived();
+    for (const number of this.#heard) if (!(received2 >> BigInt(number) & 1n)) this.command(["lost", number]);
     const revoked = [...this.#waits.keys()];
     for (const [number, { access, isWork }] of this.#held) {
       const mayBeReliedOn = isWork ? access !== void 0 : access === "glimpsed" && command[0] === "continue-as";
@@ -2400,7 +2631,7 @@ var Run = class {
 var SHIELDED = 1;
 var ACCOUNTED_FOR = 2;
 var JOINING = 4;
-var ENDLESS = 2 ** 32 - 1;
+var ENDLESS2 = 2 ** 32 - 1;
 function wholeMilliseconds(span) {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
   return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
@@ -2424,6 +2655,9 @@ function isOptions({ name, takesNoInput }, argument) {
   );
 }
 function checkStep(step, key) {
+  if (typeof step === "function" && "declared" in step) {
+    throw new TypeError("this is a plain step, which takes no key. Call it as a function");
+  }
   if (step?.kind !== "step") {
     throw new TypeError("this is no handler or effect. Declare it in a service, or for a workflow use `child`");
   }
@@ -2484,11 +2718,15 @@ var Flow = class _Flow {
     const [input, options2] = split(rest);
     return this.chain(input, options2).step(step, options2).run();
   }
+  /** The same as calling a plain step, but through this handle, which may be `shielded` or `accountedFor`. */
+  step(step, ...parameters) {
+    return step.send(this, parameters);
+  }
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
   chain(input, { retry } = {}) {
     const builtAt = this.#shared.compensations;
     const policy = !retry ? null : {
-      attempts: retry.attempts === Infinity ? ENDLESS : positive("attempts", retry.attempts) ?? 10,
+      attempts: retry.attempts === Infinity ? ENDLESS2 : positive("attempts", retry.attempts) ?? 10,
       first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
       longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
     };
@@ -2524,6 +2762,16 @@ var Flow = class _Flow {
   signal(signal2) {
     return this.#run.open("signal", [this.#flags, signal2.name], signal2.name, signal2.schema);
   }
+  /**
+   * Takes the oldest question of this kind, waiting for one if need be. A wait that loses a race takes none. A question
+   * whose value does not fit its schema is refused, and the wait goes on.
+   */
+  question(question2) {
+    checkQuestion(question2);
+    const { name, value: schema } = question2;
+    const present = (value, number) => new Asked(this.#run, question2, number, value);
+    return this.#run.open("signal", [this.#flags, `?${name}`], name, schema, present);
+  }
   /** Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started. */
   sendSignal(workflow, { name, schema }, value, { id }) {
     const details = [this.#flags, workflow.name, checkedText(id), name, written(name, schema, value)];
@@ -2532,6 +2780,10 @@ var Flow = class _Flow {
   /** Shows this value to the clients that read the view, once all that led to it is durable. */
   publish(view2, value) {
     if (!this.#run.hasLost) this.#run.command(["publish", view2.name, write(view2.schema, value)]);
+  }
+  /** Writes an item to this run's stream, without waiting. Readers get it once all that led to it is durable. */
+  emit(stream2, value) {
+    if (!this.#run.hasLost) this.#run.command(emitMessage(stream2, value));
   }
   /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */
   async withPermit(limiter, { key }, work) {
@@ -2689,7 +2941,7 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
       return;
     }
     try {
-      value = await code?.(new Flow(shared, 0), value);
+      value = await code?.(run.flow = new Flow(shared, 0), value);
     } catch (error) {
       const failure = failureIn(error);
       if (failure) run.end(["fail", toWire(failure)]);
@@ -2804,10 +3056,10 @@ var Line = class {
     const { definitions, logger } = connection.host;
     for (let next; next = this.#steps.shift(); ) {
       const [id, name, step, input, answer] = next;
-      const isRecord = next.length > 4;
+      const isRecord2 = next.length > 4;
       const definition = definitions.get(name);
-      if (!definition?.code || definition.section !== (isRecord ? "effects" : "handlers")) {
-        connection.finish(id, ["unfit", `this worker has no ${isRecord ? "record" : "handler"} \`${name}\``]);
+      if (!definition?.code || definition.section !== (isRecord2 ? "effects" : "handlers")) {
+        connection.finish(id, ["unfit", `this worker has no ${isRecord2 ? "record" : "handler"} \`${name}\``]);
         continue;
       }
       const send = (message) => {
@@ -2818,7 +3070,7 @@ var Line = class {
       let reply;
       try {
         const values2 = [state.decode("the input", name, definition.input, input)];
-        if (isRecord) values2.push(state.decode("the answer", name, definition.answer, answer));
+        if (isRecord2) values2.push(state.decode("the answer", name, definition.answer, answer));
         const output = await new AsyncResource3("step").runInAsyncScope(definition.code, void 0, state, ...values2);
         reply = ["done", write(definition.output, output)];
       } catch (error) {
@@ -2871,6 +3123,8 @@ function isActivation(value) {
 var Connection = class {
   isWelcome = false;
   open = /* @__PURE__ */ new Map();
+  /** For each open call, what tells its code to stop. */
+  interrupts = /* @__PURE__ */ new Map();
   runs = /* @__PURE__ */ new Map();
   closed;
   host;
@@ -2966,6 +3220,7 @@ var Connection = class {
     } else if (kind === "cancel") {
       const line = this.open.get(id);
       line?.stop(id);
+      this.interrupts.get(id)?.abort(new Abandoned("its run has given the call up"));
       if (line || this.#waitsAlone(id)) this.finish(id, ["cancelled"]);
     } else if (kind === "forget") {
       this.host.take(this, id);

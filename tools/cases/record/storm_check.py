@@ -424,7 +424,7 @@ class AppCheck:
     def check_searches(self):
         demand, batches, listed = self.demand, collections.defaultdict(list), collections.Counter()
         for run in self.runs.values():
-            if run.report and run.report["labels"]:
+            if run.report and "batch" in run.report["labels"]:
                 batches[run.report["labels"]["batch"]].append(run)
         labelled = lambda run: min([run.ended, *(it["at"] for it in run.calls), *(e.got for e in run.views if e.status == 200 and e.reply["published"])])
         for e in self.searches:

@@ -1681,3 +1681,10 @@ The same model read the later commits.
 | "Check logging once, splits and backups under barrages, and questions, streams and repairs in a storm" and "Record that a killed run forgets its open questions" | Stricter. The old storms and scenarios keep their loads and rules. The new open case has a control, and no case that passed is marked. |
 | "Test a base from another leader, and drafts that were cut short or damaged" | **Restored, for exact contents.** A base from a killed leader must restore without that base, and 200 random drafts meet interruptions, losses and damage. Reuse under another leader is no longer promised. |
 | "A simulation does not miss a timer that fires while it looks at the runs; the crash tests' counts are exact again": the workflow sleeps 100 ms after its charge. | **Restored.** The sleep saves the charge's result first, so one charge is the only right count, and all seven are exact. The crash that loses that result is still staged, and must charge twice under one key. The race that the sleep uncovered was fixed in the product, with a test. |
+
+Another model, which wrote neither change, read the last two.
+
+| what changed | verdict |
+|---|---|
+| "Let the storm's judge read labels that the cluster adds" | **As strict.** The judge crashed on a run that had labels and no batch. Every run with a batch is grouped as before. |
+| Two drafts of the rules in `desk_check.py`, changed after rehearsals and before their first commit | **Narrower than the manual.** It promises a 409 for the same id with another value, and the rule demands one only once the question has acted. A killed run's case of that is [an open bug](bugs/killed-run-forgets-questions.md) with its own test. The 422 is allowed only for a run that is being killed, and the question must then have done nothing. |

@@ -1,0 +1,24 @@
+# Under two lasting faults, a shard's leader can step down again and again
+
+**Open.** Hang. Neither seed broke any other promise.
+
+## How it showed
+
+Two of the 1,500 seeds of the sweeps with faults that are never mended ended with "a shard does not settle".
+
+| seed | the shard | what happens |
+|---|---|---|
+| 451 of `NeverMended<Reshaped>` | Three voters, of which two have disks that take 0.67 and 0.82 s. | For 150 s, each leader is deposed after 0.4 to 14 s, and the next takes 2 to 3 s to serve. All three lead in turn, and the slow ones too. |
+| 431 of `NeverMended<Moving>` | Four voters, in the middle of a move. One has a hung disk, and the link between two others is cut. | The fourth leads, steps down and wins again, at spans that double up to 32 s. The move does not end. |
+
+## Cause
+
+Not found, and the two may differ. In the second, the leader seems to be the one that is to leave, and no other voter can gather a majority. The checker may then be wrong to demand an end, since it takes the hung disk's vote for possible.
+
+Both passed before [copies stopped yielding to a restarted voter](copy-yields-to-a-restarted-voter.md), which moved the seeds. But neither shard installs a copy in the last 100 s of its trouble, so we take both for faults that were there already.
+Whether the last release has them was not tried.
+
+## Test
+
+The sweeps `a_cluster_that_has_grown_does_with_lasting_faults_too` and `a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults` expect just this violation of those seeds.
+The next change to the protocol will move the seeds. So script both in `crates/simulator/tests/scenarios` first.

@@ -1688,3 +1688,12 @@ Another model, which wrote neither change, read the last two.
 |---|---|
 | "Let the storm's judge read labels that the cluster adds" | **As strict.** The judge crashed on a run that had labels and no batch. Every run with a batch is grouped as before. |
 | Two drafts of the rules in `desk_check.py`, changed after rehearsals and before their first commit | **Narrower than the manual.** It promises a 409 for the same id with another value, and the rule demands one only once the question has acted. A killed run's case of that is [an open bug](bugs/killed-run-forgets-questions.md) with its own test. The 422 is allowed only for a run that is being killed, and the question must then have done nothing. |
+
+A third model, which wrote neither change, read the next one, its two traces, and the storm's judge again. It ran nothing.
+
+| what changed | verdict |
+|---|---|
+| "Record two seeds in which a leader steps down again and again": seeds 431 and 451, each in one sweep, must end with "a shard does not settle". | **Eased for those two seeds,** and as strict for all others. No limit, timing, workload or seed changed, but two fault tests that failed now pass with the system unfixed. That is how a hang is recorded, and it is no fix. The mark fails if the seed passes or breaks another promise. **No longer caught** in those seeds: any other shard or cause that does not settle, since the words name neither. |
+| The same: could either seed hide a loss or a wrong answer? | **None is seen, and none is ruled out.** All 15 checkers of the history still run, and a finding of theirs would fail the test, even under the same promise. But the violation skips `heal`: the demand that every workflow ends, the workload's audit, and the final reading of tables and runs. A loss that only those reveal would pass. Healing after this violation would close the gap. Until then, the known issues' "Nothing is lost" and "Mend one of the faults" are unproven for this bug. |
+| [That bug's page](bugs/leaders-change-under-lasting-faults.md) | **It said more than the traces show, and is corrected.** It claimed that no other promise broke. Each seed has three lasting faults, not two, and more than one troubled shard. That the bug is older than the last fix is a guess. |
+| "Let the storm's judge read labels that the cluster adds" | **As strict,** as above. |

@@ -14,7 +14,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A restored cluster that begins under a fast clock stops its schedules](restore-under-fast-clock.md) |
 | Crash | [A node that restarts with less memory loads more runs than fit](less-memory-at-restart.md) |
 | Crash | [A panic during a panic costs a node's restart](uncatchable-panics.md) |
-| Hang | [Under two lasting faults, a shard's leader can step down again and again](leaders-change-under-lasting-faults.md) |
+| Hang | [Under lasting faults, a shard's leader can step down again and again](leaders-change-under-lasting-faults.md) |
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |

@@ -1697,3 +1697,5 @@ A third model, which wrote neither change, read the next one, its two traces, an
 | The same: could either seed hide a loss or a wrong answer? | **None is seen, and none is ruled out.** All 15 checkers of the history still run, and a finding of theirs would fail the test, even under the same promise. But the violation skips `heal`: the demand that every workflow ends, the workload's audit, and the final reading of tables and runs. A loss that only those reveal would pass. Healing after this violation would close the gap. Until then, the known issues' "Nothing is lost" and "Mend one of the faults" are unproven for this bug. |
 | [That bug's page](bugs/leaders-change-under-lasting-faults.md) | **It said more than the traces show, and is corrected.** It claimed that no other promise broke. Each seed has three lasting faults, not two, and more than one troubled shard. That the bug is older than the last fix is a guess. |
 | "Let the storm's judge read labels that the cluster adds" | **As strict,** as above. |
+
+The simulator has since been made to heal after such a violation too, and a finding of the healing comes first. Both seeds pass it. That change only adds checks, and has no verdict.

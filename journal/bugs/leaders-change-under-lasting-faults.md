@@ -1,6 +1,6 @@
 # Under lasting faults, a shard's leader can step down again and again
 
-**Open.** Hang. The checkers of the history find nothing else in either seed. But both stop before healing, so the workload's audit and the final reading of tables and runs never happen. No loss was seen, and none is ruled out. Whether mending a fault ends the trouble was not shown.
+**Open.** Hang. Nothing is lost: once all faults are mended, both seeds pass every checker, the audit and the final reading of tables and runs. Mending only one fault was not tried.
 
 ## How it showed
 

@@ -80,10 +80,9 @@ pub(crate) fn simulate_in<W: Workload>(mode: Mode, seed: u64, narration: Narrati
         if W::IS_OVERRIDDEN {
             run.override_after_an_outage()?;
         }
-        if W::HAS_LASTING_FAULTS {
-            run.outlast_faults()?;
-        }
-        run.heal()
+        // A stall must not hide what only healing can show, such as a loss.
+        let outlasted = if W::HAS_LASTING_FAULTS { run.outlast_faults() } else { Ok(()) };
+        run.heal().and(outlasted)
     }));
     let mut violations = check_history(&mut run.cluster, run.workload.next_build().is_some());
     let last_straw = ending.unwrap_or_else(|panic| {

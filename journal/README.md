@@ -14,6 +14,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [full-size](full-size.md) | Where the time went at `499d1cdc`, on 80 machines and on one host |
 | [full-size-2](full-size-2.md) | The same after the first rebuild, beside the floor |
 | [full-size-3](full-size-3.md) | The same after the second rebuild, and what other settings gave |
+| [full-size-4](full-size-4.md) | The same with a core for each node, and with chains logged once |
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |

@@ -1,7 +1,7 @@
 # The journal
 
 Why Tidewater is as it is. Each page gives a problem, the options with their figures, and what failed. Figures are from
-the build of the time; [docs/performance.md](../docs/performance.md) has the latest, and [what the fixes cost](cost-of-the-fixes.md) how they have moved since. Older pages use some older
+the build of the time; [docs/reference/performance.md](../docs/reference/performance.md) has the latest, and [what the fixes cost](cost-of-the-fixes.md) how they have moved since. Older pages use some older
 words, which [ownership](ownership.md#words) translates.
 
 [The bugs](bugs/README.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and

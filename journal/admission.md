@@ -10,7 +10,7 @@ We want, in this order: no refusal while there is room; no less done under more 
 
 ## What was tried
 
-[node.md](../docs/node.md#overload) has the rules that stayed, and `shard/admission/` the code. All figures are from ten virtual machines of 8 cores, with 400 instances
+[node.md](../docs/internals/node.md#overload) has the rules that stayed, and `shard/admission/` the code. All figures are from ten virtual machines of 8 cores, with 400 instances
 and even traffic. **They are single runs, on hosts that took 0 to 30% of the time,** so differences under a fifth mean little. Rates are in thousands a second, and times in milliseconds.
 
 | a home's bound is | where | near the limit | offered 120 | p99 of the admitted |

@@ -8,7 +8,7 @@ Release builds took turns on one virtual machine with 32 AMD EPYC cores that ran
 
     tools/scripts/measure-figures default 12-nodes mixed-5k 150k
 
-[The guide](../docs/performance.md#how-it-is-measured) describes the rows. Ids are random, and every answer was right.
+[The guide](../docs/reference/performance.md#how-it-is-measured) describes the rows. Ids are random, and every answer was right.
 Each cell has the three runs in their order. Times are in milliseconds. *Stolen* is the processor time, in seconds, that the physical host took from the run.
 
 ## `b856fff1`

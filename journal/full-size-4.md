@@ -84,9 +84,9 @@ No time is spent on a disk but the flush's delay.
 |---|---|
 | µs a saturated checkout, in two pairs of 60 s: followers apply | 227; 217 |
 | with `--log-only-followers` | 202; 210 |
-| [questions](../docs/questions.md#speed) at 5,000 a second for 20 s: p50 | 14.6; 14.6; 14.8 |
+| [questions](../docs/coding/questions.md#speed) at 5,000 a second for 20 s: p50 | 14.6; 14.6; 14.8 |
 | their p99, against a goal of 15 | 20.4; 20.0; 20.9 |
-| 1,000 [streams](../docs/streams.md#speed) for 10 s: p50 | 10.1; 9.9; 10.4 |
+| 1,000 [streams](../docs/coding/streams.md#speed) for 10 s: p50 | 10.1; 9.9; 10.4 |
 | their p99 | 15.0; 15.5; 16.3 |
 
 **10,000 streams failed in both runs.** One ended with an error whose text was not kept. The other was stopped after 40 s, which is twice what it should take.

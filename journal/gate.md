@@ -9,7 +9,7 @@
 - **Nothing bounded the cost of refusals.** With clients that retried every second they took half of the cores, and the backlog grew for good.
 - **Clients stayed with an unfit ingress,** which was most of the waiting in a storm of faults.
 
-[The manual](../docs/node.md#overload) has today's rules.
+[The manual](../docs/internals/node.md#overload) has today's rules.
 
 ## Where the gate stands
 

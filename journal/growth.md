@@ -1,7 +1,7 @@
 # Growing while serving
 
 The aim: add machines and shards, drain and restart under load, with nothing lost or rolled back, and at no cost to a
-cluster that never grows. [docs/growing.md](../docs/growing.md) describes the result. The alternatives below were
+cluster that never grows. [docs/operating/growing.md](../docs/operating/growing.md) describes the result. The alternatives below were
 weighed on paper; only the chosen ones were built and measured.
 
 ## Decisions

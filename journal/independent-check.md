@@ -182,7 +182,7 @@ Whether the backlog or the busy host stalled that node is not known. By reading,
 ### What no scenario checks
 
 Each of the eight promises has a rule, and promise 6 only a bound. Beside [those listed above](#the-promises-and-how-each-is-judged), a reading of the
-harness against [the guarantees](../docs/guarantees.md) leaves these. Other tests may cover them, but this check does not.
+harness against [the guarantees](../docs/concepts/guarantees.md) leaves these. Other tests may cover them, but this check does not.
 
 | subject | not checked |
 |---|---|

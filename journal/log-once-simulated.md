@@ -54,7 +54,7 @@ The scripted simulations of the eager protocol were run once with the setting to
 | A recovery's report counted one lost action when all had been rescued, since "any orphan shows that one was lost". | Mended in the coordinator. |
 | [A sound replica came back as damaged](bugs/trim-under-an-unsaved-replacement.md), after a cut-off leader's entries were replaced. | Mended. The ambushes make such leaders common. |
 | [A copy that commits needed was slow](bugs/copy-yields-to-a-restarted-voter.md), beside a restarted voter. | Mended. |
-| A shard in mid-move that no override can restart also stops the shards that lease it. | That is [the price](../docs/log-once.md#the-price). The sweep of overrides now allows just that wait. |
+| A shard in mid-move that no override can restart also stops the shards that lease it. | That is [the price](../docs/internals/log-once.md#the-price). The sweep of overrides now allows just that wait. |
 
 Wrong guesses:
 

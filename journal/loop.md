@@ -7,7 +7,7 @@ Two shapes of cluster must get cheaper. **Three big nodes** should answer 150,00
 
 ## How it was measured
 
-Three nodes share four cores, with data in memory, [shared shards](../docs/starting.md#shared-shards) and a closed loop, for 3 or 4 s. One build had each change behind a switch. It had frame pointers and no LTO,
+Three nodes share four cores, with data in memory, [shared shards](../docs/operating/starting.md#shared-shards) and a closed loop, for 3 or 4 s. One build had each change behind a switch. It had frame pointers and no LTO,
 so its figures are dearer than those of `cargo build --release`, and than [the earlier table](hot-path.md). The host's other cores ran compilers, at a load of 50 to 200, and the same run varied from 360 to 400 µs.
 A *pair* is two clusters on the same cores at once. Every answer was right; the books were not read. **Nothing was timed on a big node, or on 80.**
 

@@ -368,11 +368,11 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | K97 | A new host is refused under TLS | fixed in part | [new-host-is-refused-under-tls](bugs/new-host-is-refused-under-tls.md) | The others need the new file, but no restart. |
 | K98 | A node whose folder is emptied stays down | impossible | [folder-away](bugs/folder-away.md) | A start on a full disk was not looked at. |
 | K99 | Placing misses a drain | fixed | [placing-misses-a-drain](bugs/placing-misses-a-drain.md) | |
-| K100 | The target is missed | out of scope | [performance](../docs/performance.md) | Speed. |
-| K101 | The headline is from tmpfs | out of scope | [performance](../docs/performance.md) | Speed. |
-| K102 | Other goals are missed | out of scope | [performance](../docs/performance.md) | Speed. |
-| K103 | Workers miss 15 ms | out of scope | [performance](../docs/performance.md) | Speed. |
-| K104 | Faults at the peak make checkouts late | out of scope | [performance](../docs/performance.md) | Speed. |
+| K100 | The target is missed | out of scope | [performance](../docs/reference/performance.md) | Speed. |
+| K101 | The headline is from tmpfs | out of scope | [performance](../docs/reference/performance.md) | Speed. |
+| K102 | Other goals are missed | out of scope | [performance](../docs/reference/performance.md) | Speed. |
+| K103 | Workers miss 15 ms | out of scope | [performance](../docs/reference/performance.md) | Speed. |
+| K104 | Faults at the peak make checkouts late | out of scope | [performance](../docs/reference/performance.md) | Speed. |
 | K105 | Faults close over 1% of payments | not reached | [crashes-leave-many-unresolved](bugs/crashes-leave-many-unresolved.md) | That some close is impossible to avoid. How many is disputed (K173). |
 | K106 | With workers a kill closes more payments | not reached | [suspected](../docs/known-issues.md#suspected) | |
 | K107 | Calls are closed needlessly | not reached | [suspected](../docs/known-issues.md#suspected) | |

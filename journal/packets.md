@@ -9,7 +9,7 @@ turn, and with eight times the peers they seldom are. The queue then builds in t
 
 | option | verdict |
 |---|---|
-| Fewer shards on the same machines | It is the [sizing guide](../docs/scaling.md#sizing)'s advice, but the job asks for 400 instances. |
+| Fewer shards on the same machines | It is the [sizing guide](../docs/reference/scaling.md#sizing)'s advice, but the job asks for 400 instances. |
 | Relays on [the grid](many-instances.md#links) | Not tried for this. A machine would have 190 links instead of 280, and each message would cross the network twice. |
 | Nagle's algorithm | Not built. It holds a link for a round trip, so the network would have to be 50 ms slow before 280 links fitted. |
 | [Pacing entries](pace.md) | Built and removed. |

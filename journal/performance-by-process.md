@@ -1,11 +1,11 @@
 # Performance, with a process for each instance
 
 These are the figures of the shape before [shared nodes](shared-nodes.md), whose last commit is `7177834`. Its default layout had
-16 instances, and the traffic was what is now `--gentle`. [docs/performance.md](../docs/performance.md) has the present ones.
+16 instances, and the traffic was what is now `--gentle`. [docs/reference/performance.md](../docs/reference/performance.md) has the present ones.
 
 Skylark's nine-step checkout, with everything on one host: a process for each node, three replicas a shard, an 8 ms flush,
 and the load generator and gateway beside them. Traffic is open-loop with fresh ids, and every answer and the final books
-are checked. A refusal counts as slower than any answer. [drivers.md](../docs/drivers.md) describes the traffic.
+are checked. A refusal counts as slower than any answer. [drivers.md](../docs/internals/drivers.md) describes the traffic.
 
     cargo build --release
     target/release/skylark bench            # every row, in about an hour

@@ -1,6 +1,6 @@
 # Figures of development builds
 
-The manual had these until [one build was measured throughout](release-figures.md). They are from several builds. [docs/performance.md](../docs/performance.md) has the present figures.
+The manual had these until [one build was measured throughout](release-figures.md). They are from several builds. [docs/reference/performance.md](../docs/reference/performance.md) has the present figures.
 
 ## How it is measured
 
@@ -12,7 +12,7 @@ The manual had these until [one build was measured throughout](release-figures.m
 | hardware | A virtual machine with 32 AMD EPYC cores. The cluster has 27, and the load generator and the payment gateway five. *Stolen* is the processor time that the physical host took from all cores together. |
 | cluster | Three replicas of each shard, and no TLS. By default 57 shards on three nodes. Earlier builds had fewer. |
 | disk | tmpfs, with a delay of 8 ms before each flush, unless a row says otherwise. |
-| traffic | Open-loop, at 30,000 a second, with random ids. Clients use any ingress, one flight has a fifth of the checkouts, some cards are declined, and some clients read and retry: see [drivers.md](../docs/drivers.md#load). |
+| traffic | Open-loop, at 30,000 a second, with random ids. Clients use any ingress, one flight has a fifth of the checkouts, some cards are declined, and some clients read and retry: see [drivers.md](../docs/internals/drivers.md#load). |
 | times | In milliseconds, from when a request was due until its charge reaches the gateway. A refusal counts as slower than any answer. |
 | checks | Every answer was checked, and was right. The final records were not read. |
 
@@ -49,7 +49,7 @@ Without histories, the store held 1.0 KB for each checkout, in all three copies 
 
 Offered 150,000 a second for 5 s, three quiet runs answered 53,900, 38,900 and 51,300 a second, at 0.44 to 0.59 ms of CPU each. The rest were refused, except that 5% got no answer in the first run.
 
-A checkout logs about 12 KB at 30,000 a second, in three copies together, since [a busy node does not compress its WAL](../docs/node.md#disk) while its disk keeps up. Compressed, and without its history, it logged 4 KB.
+A checkout logs about 12 KB at 30,000 a second, in three copies together, since [a busy node does not compress its WAL](../docs/internals/node.md#disk) while its disk keeps up. Compressed, and without its history, it logged 4 KB.
 
 An earlier build was [also measured](performance-shared-nodes.md#other-loads-and-layouts) on a real disk, with stock that sells out, with each step awaited, and with 80 nodes on one host.
 Its ids counted upward, which hides the cost of looking them up.
@@ -71,7 +71,7 @@ A profile-guided build takes 15 to 18% less CPU, in small clusters that ran side
 
 ## With workers
 
-**Rust [workers](../docs/workers.md) keep under 15 ms at 10,000 a second, and not at 20,000. Python and TypeScript miss it narrowly at 5,000.** These are runs of 3 s, after 1 to 3 s of warm-up, with the workers and threads that [`up` chooses](../docs/skylark.md#with-workers).
+**Rust [workers](../docs/operating/workers.md) keep under 15 ms at 10,000 a second, and not at 20,000. Python and TypeScript miss it narrowly at 5,000.** These are runs of 3 s, after 1 to 3 s of warm-up, with the workers and threads that [`up` chooses](../docs/reference/skylark.md#with-workers).
 They are from a development build, with the later defaults behind switches, and Python's garbage collector not yet tuned. [The journal](worker-speed.md) has the breakdown, and more variants.
 
 | `up` | `load` | runs | p50 | p99 |
@@ -91,7 +91,7 @@ They are from a development build, with the later defaults behind switches, and 
 
 ## Histories and searches
 
-A build with a switch for [histories](../docs/history.md) ran 30,000 checkouts a second, for ten seconds at a time. A fourth run without them is left out, since its host stalled.
+A build with a switch for [histories](../docs/operating/history.md) ran 30,000 checkouts a second, for ten seconds at a time. A fourth run without them is left out, since its host stalled.
 
 | histories | runs | CPU a checkout, ms | p50, ms | p99, ms |
 |---|--:|--:|--:|--:|
@@ -147,7 +147,7 @@ A later build (`e87e6f17`) did worse in single runs, on a host that stole 24 cor
 Single runs of [earlier builds](performance-shared-nodes.md#faults-and-overload), with ids that counted upward. Each fault is to the node that leads the busiest shard, and clients of the other ingresses are counted. A checkout is *late* if it takes over 15 ms, and
 some would have been late *anyway*. Nobody was refused. Twelve nodes, with 400 shards, have no spare capacity at this rate.
 
-| the node | six nodes: late | anyway | twelve: late | anyway | payments [closed](../docs/guarantees.md#closed-calls) |
+| the node | six nodes: late | anyway | twelve: late | anyway | payments [closed](../docs/concepts/guarantees.md#closed-calls) |
 |---|--:|--:|--:|--:|--:|
 | is killed, and restarted | 13,157 | 119 | 65,337 | 23,067 | 46; 21 |
 | is frozen | 8,602 | 721 | 67,177 | 29,393 | 0; 0 |

@@ -48,7 +48,7 @@ rates; the rest ran at 300 checkouts a second, and the `peak-` ones at 2,000 at 
    `gray-nodes-large`, `gray-links-large`, `repairs-dedicated` and `former-members-dedicated` were stopped for want of cores, and passed at B or C.
 6. **`peak-outage`, at C,** at a load of 80, and by mistake at five times its rate. 1,063 checkouts that did not need the dead shard were refused or kept.
    At the same rate and a load of 50 it passed, side by side with a0c8ccc.
-7. **Values, at A and C.** A flattened `None` of a struct with no fields comes back as `Some`, though [the guide](../docs/values.md) says that it is refused. So it did at a0c8ccc.
+7. **Values, at A and C.** A flattened `None` of a struct with no fields comes back as `Some`, though [the guide](../docs/coding/values.md) says that it is refused. So it did at a0c8ccc.
 8. **Old findings, at A.** A refused restore left files behind, and a stranger who only pinged kept its connection: both held at B. A new cluster of six served with
    one machine never started, as the guide now says.
 9. **Scripts that expect the old behaviour, at A.** Three demand that a shard go on beside a diverged replica, and it now [stops](bugs/serves-after-divergence.md).

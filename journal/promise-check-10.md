@@ -28,7 +28,7 @@ As a control, the judge was told that a backup had begun ten seconds later than 
 |--:|---|---|
 | 1 | **A client can take a schedule's run id.** Start a workflow as `nightly@` and a future time, with any input. That time then never runs with the schedule's input, yet the schedule counts it as started, and none as skipped. | 110 |
 | 2 | **A worker's run behind a dead external system shows as `paused`,** and never as `stuck`. So does its metric. The guide's advice for a paused run is to deploy other code. | 58 |
-| 3 | A backup with five replicas is restored with three, in silence, if the file is as `init-cluster` writes it for five hosts. That always has `replicas = 3`. `docs/replicas.md` says that a restore cannot change the number. | |
+| 3 | A backup with five replicas is restored with three, in silence, if the file is as `init-cluster` writes it for five hosts. That always has `replicas = 3`. `docs/operating/replicas.md` says that a restore cannot change the number. | |
 | 4 | A wrong token with a high number, such as `tw999_00`, gets 503 and not 401. By the code, so does one that was made after the backup that a cluster was restored from. | 91 |
 | 5 | A node that was silent at a revocation takes requests with that token until it hears, and serves them afterwards. Every such node had been named by the revocation. | 91 |
 | 6 | A revocation that is sent again gets 404, and the command exits with 1. | 60 |
@@ -37,7 +37,7 @@ As a control, the judge was told that a backup had begun ten seconds later than 
 | 9 | A change of a token can make a backup try again, saying that "the cluster has just grown". | |
 | 10 | TypeScript ignores a workflow's mistyped option, so `limits` for `limit` sets none. Python accepts `per` with no `rate`. | |
 | 11 | `schedules delete` with a mistyped id, and `workflows signal` to a run that has ended, exit with 0. `workflows resume` says "It is running" of a run that pauses again at once. | |
-| 12 | No SDK's client can kill or resume a run, or read limits or trouble. `docs/http.md` leaves out the Rust client's schedules, views and signal-with-start. | |
+| 12 | No SDK's client can kill or resume a run, or read limits or trouble. `docs/reference/http.md` leaves out the Rust client's schedules, views and signal-with-start. | |
 
 Other bad input to searches, schedules and signals was refused, with a clear error over HTTP. Escape codes in an application's text stayed text, in the commands and in the log.
 

@@ -7,7 +7,7 @@ A model that wrote none of the code checked the release build of **fd601fbf** on
 
 ## The promises and their verdicts
 
-*Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/guarantees.md#the-promises).
+*Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/concepts/guarantees.md#the-promises).
 
 | promise | how it was checked | verdict |
 |---|---|---|

@@ -8,7 +8,7 @@ What clients and the gateway sent and got back was recorded and judged. Fifteen 
 
 ## The promises and their verdicts
 
-The figures are of b1f67a2d, without the two later runs of failure 4. *Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/guarantees.md#the-promises).
+The figures are of b1f67a2d, without the two later runs of failure 4. *Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/concepts/guarantees.md#the-promises).
 
 | promise | how it was checked | verdict |
 |---|---|---|

@@ -7,7 +7,7 @@ What clients and outside systems sent and got back was recorded and judged. Six 
 
 ## The promises and their verdicts
 
-*Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/guarantees.md#the-promises), and the figures are of both builds.
+*Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/concepts/guarantees.md#the-promises), and the figures are of both builds.
 
 | promise | how it was checked | verdict |
 |---|---|---|
@@ -47,7 +47,7 @@ The judge of `desk` was given eight forgeries of an honest record, such as a sec
 
 1. **`desk` with seed 1401: [a killed run forgets the questions that it had not answered](bugs/killed-run-forgets-questions.md).** Two of 3,858 ids got `unanswered` for another value, where 409 is promised. It is open, and has a case.
 2. **`slow-flush` with `--log-once`: nine checkouts were charged while the followers of one of their shards were paused.** Some were also confirmed meanwhile. The judge takes that for an early release.
-   It is what [logging once](../docs/log-once.md) is meant to do, since their carriers had the records. All nine had the same outcome after a later kill of every node, and the books were right. The rule is unchanged, so this scenario can fail with that flag.
+   It is what [logging once](../docs/internals/log-once.md) is meant to do, since their carriers had the records. All nine had the same outcome after a later kill of every node, and the books were right. The rule is unchanged, so this scenario can fail with that flag.
 3. **`planned`: the leaders were "not spread evenly", at 6, 10, 10 and 10.** The scenario is wrong. It counts a shared shard once for each of its services, and each machine led two real shards.
 4. **`five` with `--log-once` failed in the same way,** at 7, 7, 4, 7, 7 and 6, and again each machine led two.
 5. **`splits`: `grow` exited with 4.** The scenario runs it as it starts the nodes that it has killed, before any listens. That is the documented code for a cluster that does not answer.
@@ -60,7 +60,7 @@ Scenarios 3 to 5 fail alike on the build from before these features, with no fla
 - `storm.py app` with seed 1408 crashed its judge, which took every label for the application's own. The cluster had added `failover:failed-call`, as documented. With that mended, the same record passed.
 - One scenario did not start, since `up` refuses `--log-only-followers` with `--log-once`. The manual now says so, and the scenario has only the first.
 - Six rehearsals ran on an earlier build. Three barrages passed, and one did not start for lack of the flag. Two of `desk` failed two first drafts of its rules, which were then changed:
-  - A 422 was taken for a fault, but a run that is being killed [refuses signals](../docs/stopping.md#killing). The rule now allows it only for such a run, and only if the question has done nothing.
+  - A 422 was taken for a fault, but a run that is being killed [refuses signals](../docs/coding/stopping.md#killing). The rule now allows it only for such a run, and only if the question has done nothing.
   - A 409 was demanded for another value under any id that did not get `ended`. It is now demanded only once the question is seen to have acted. So the rule misses the part of failure 1 in which a killed run had not acted.
 
 ### Long waits

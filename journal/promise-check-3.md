@@ -40,7 +40,7 @@ and the `peak-` ones at 2,000 at most, apart from their own floods. So nothing h
 3. **`data` removed just too late.** A node was killed, and its data removed about a tenth of a second later. `up` had restarted it by then, after 50 ms. It took its folder for
    [one that is away](bugs/folder-away.md), said so every 5 s, and never caught up. The other two served, and nothing was lost. The contract allows emptying only while a node is down,
    so use `--no-restart`, or stop the process before the data goes and kill it afterwards. That passed.
-4. **Two nodes' `data` emptied at once.** Every shard halted for an operator, though the third disk was whole. [The guarantees](../docs/guarantees.md#what-stalls) say so. The contract names no such limit,
+4. **Two nodes' `data` emptied at once.** Every shard halted for an operator, though the third disk was whole. [The guarantees](../docs/concepts/guarantees.md#what-stalls) say so. The contract names no such limit,
    and promises that all has ended within 60 s of the mend.
 5. **Known bugs, as they were.** Three storms showed [the second restart](bugs/second-restart-waits.md); the two that had overrides lost nothing by them. One script each showed
    [two silent machines](bugs/two-silent-machines.md) and [the flattened `None`](bugs/skipped-field-comes-back.md). One storm with a flush of 1 s saw a stop take 13 s, which the guide allows.
@@ -49,7 +49,7 @@ and the `peak-` ones at 2,000 at most, apart from their own floods. So nothing h
    the guarantees describe, though the gateway's own times were not kept.
 7. **Scripts that expect the old behaviour,** as in the second check. Three demand that a shard go on beside a diverged replica. One lists an id with a line break as two lines. One demands that `grow` succeed
    beside a dead machine; a copy that follows the refusal's advice does grow, and fails only for that first refusal. One cannot forge its backup, as the name is refused.
-8. **A storm of random programs, whose judge was wrong.** After a restore, a run from the backup spawned a child, whose idempotent effect failed in doubt. [The guide](../docs/backup.md#limits) says that it will.
+8. **A storm of random programs, whose judge was wrong.** After a restore, a run from the backup spawned a child, whose idempotent effect failed in doubt. [The guide](../docs/operating/backup.md#limits) says that it will.
    With that allowed, the seed passed.
 9. **Two runs that did not start.** `--shards 40` with 1,024 open files was refused, with the number that it needs, and passed without that limit. One storm was given `--tls`, which its clients do not speak.
 

@@ -29,7 +29,7 @@ apart from their own floods. So nothing here speaks of 30,000.
 4. **`rules`, on one to three cores,** four times, and once at 70a113a. All 1,000 checkouts on one connection were answered, at a flush of 500 ms, but some after 2.3 s where the quickest took 1.1, and it allows twice.
    It passed on six. **It is the home's bound on admission, and not the connection.** That bound follows the cores, and `rules` has one home. On two cores, 130 to 200 of the streams waited for a second round.
    On 1,000 connections of HTTP/1.1, so did 230 to 270. With three homes, all 1,000 streams of one connection ended in one round, within 1.5 s. Each was run twice or more.
-   So the streams are served at once, and the wait is [the documented one](../docs/guarantees.md#what-stalls), in which nobody is refused. The check takes it for a limit on streams, and so is right only with cores enough. It was left as it is.
+   So the streams are served at once, and the wait is [the documented one](../docs/concepts/guarantees.md#what-stalls), in which nobody is refused. The check takes it for a limit on streams, and so is right only with cores enough. It was left as it is.
 5. **`bad-link`, `-six` and `-lossy`,** each in its last span alone: 19 to 177 requests were refused or kept for a second. That fits [the audit's load](bugs/bad-link-on-a-crowded-host.md).
    With three cores each, two passed, and `bad-link-six` failed again in that way.
 6. **Starved runs.** In `gray-links-large`, 51 checkouts outlasted a lossy machine; it passed with more room. One earlier defect could not be set up, and then passed. Three scenarios were stopped for want of cores, and run later.

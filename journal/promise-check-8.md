@@ -50,7 +50,7 @@ As a control, on an earlier build, the mock disks ignored flushes for half a sec
    The scenario passed on quiet cores. Starvation is the likely cause, but the node's silences were not explained.
 4. **Two runs were stopped unjudged,** since they were as starved: `workers-rust` at 2,000 a second, and `workers-mixed` with TLS at 1,000. In both, checkouts had outlasted faults that should be tolerated by 40 s, so they would have failed.
 5. **Four storms failed by the scripts' mistakes.** Two gave TypeScript's `serve` several services without an array, and one raced a plain promise.
-   One took it for damage that a cut-off leader's entries were [set aside](../docs/operating.md#what-is-set-aside) after an override. The judge found nothing lost there.
+   One took it for damage that a cut-off leader's entries were [set aside](../docs/operating/runbook.md#what-is-set-aside) after an override. The judge found nothing lost there.
 
 Two of those mistakes are easy for a user to make too. In plain JavaScript, `serve(a, b, c)` serves only `a`, and says nothing. And the log says "an override has given up some of its work" even when no acknowledged work was lost.
 

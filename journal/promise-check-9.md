@@ -34,7 +34,7 @@ The host's load was between 80 and 430, so none of this says anything about spee
 1. **One kill after 8 s without the gateway still closes over 1% of a 15 s run with workers** (26), in four runs. Rust workers closed 45 of 2,130, where they had closed 752. Mixed workers closed 133, because TypeScript's client did not count a call as queued while it reconnected.
    With that mended they closed 30 and 55. Each worker may have 16 calls queued, as the guarantees now say.
 2. **Skylark closed 71 of 5,957 payments** (26) in a storm with 25 faults and changes in a minute. That is [the known limit](bugs/crashes-leave-many-unresolved.md).
-3. **Eleven idempotent calls came in one period, for a rate of ten** (110). One was a repeat, 3.6 s after its step had been called elsewhere, at the moment when a worker woke from a pause of 11 s. No limit can stop a paused caller, and `docs/limits.md` now says so.
+3. **Eleven idempotent calls came in one period, for a rate of ten** (110). One was a repeat, 3.6 s after its step had been called elsewhere, at the moment when a worker woke from a pause of 11 s. No limit can stop a paused caller, and `docs/coding/rate-limits.md` now says so.
 4. **Two storms failed by a fault of the judge.** It expected a search by label to find every acknowledged run, also one that had not set the label yet, or was stopped before it could. It now demands every run that was ever seen with the label. Their other rules held.
 
 ## Not checked

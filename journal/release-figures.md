@@ -1,6 +1,6 @@
 # Every run behind the published figures
 
-[The manual's figures](../docs/performance.md) are from `a1205f4b`, and lines marked `old` from `6f4629af`. No run was repeated or left out. The lines are those of `tools/scripts/measure-figures`:
+[The manual's figures](../docs/reference/performance.md) are from `a1205f4b`, and lines marked `old` from `6f4629af`. No run was repeated or left out. The lines are those of `tools/scripts/measure-figures`:
 row, p50, p99, refused, unanswered, CPU ms, memory MB, elections, stolen seconds, check. What was answered of 150,000 a second is the offer less the refusals, over 3 s.
 
 The previous release was quicker at the median in eight of the nine pairs with 400 shards. We have not looked for the commit that costs the difference.

@@ -1,6 +1,6 @@
 # Repairing a run
 
-The manual is [docs/repair.md](../docs/repair.md).
+The manual is [docs/operating/repair.md](../docs/operating/repair.md).
 
 ## The problem
 

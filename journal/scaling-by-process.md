@@ -1,7 +1,7 @@
 # Scaling with a process for each instance
 
 These are the figures of the builds up to `7177834`, before [nodes were shared](shared-nodes.md). The grid, trunks and the write
-budget are gone, and the traffic was that of `load --gentle`. [docs/scaling.md](../docs/scaling.md) has the present figures.
+budget are gone, and the traffic was that of `load --gentle`. [docs/reference/scaling.md](../docs/reference/scaling.md) has the present figures.
 
 400 instances ran on one host, and at 30,000 checkouts a second on [80 machines](#real-machines).
 
@@ -11,7 +11,7 @@ budget are gone, and the traffic was that of `load --gentle`. [docs/scaling.md](
 
 Each instance is its own process, five to a named machine. These are single runs of 8 s or more on 32 cores, at
 `96ce5d5`. Times are to the gateway, in milliseconds. A slower host does worse: on host C of
-[performance.md](../docs/performance.md), an earlier build's p99 was 17.0, 22.3 and 36.3.
+[performance.md](../docs/reference/performance.md), an earlier build's p99 was 17.0, 22.3 and 36.3.
 
 | instances | 40 | 100 | 400 |
 |---|--:|--:|--:|
@@ -159,7 +159,7 @@ as long before they count as late. These are runs of 4 s with even traffic, in t
 ### Faults
 
 At 30,000 a second, for 115 s on 10 machines and 125 s on 80, with the builds of the first table. **Every promise held,** for 3.5, 3.7 and 3.8 million checkouts and for a
-crowd of [chaos clients](../docs/drivers.md#chaos) beside them. The *stall* is how long a shard had no leader.
+crowd of [chaos clients](../docs/internals/drivers.md#chaos) beside them. The *stall* is how long a shard had no leader.
 
 | fault | machines | stall | rewound | missed | payments unresolved |
 |---|---|--:|--:|--:|--:|

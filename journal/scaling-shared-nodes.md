@@ -1,6 +1,6 @@
 # Scaling, with one node for each machine
 
-Each run on real machines after [nodes were shared](shared-nodes.md), with its build and its target. [docs/scaling.md](../docs/scaling.md) has the present figures, and the commands.
+Each run on real machines after [nodes were shared](shared-nodes.md), with its build and its target. [docs/reference/scaling.md](../docs/reference/scaling.md) has the present figures, and the commands.
 
 A machine has one node, which leads and follows shards of any service. An *instance* is a shard with its leader, so Skylark's ten
 services at 40 shards each make 400. They carry 30,000 checkouts a second on 80 real machines, with every answer right.

@@ -33,7 +33,7 @@ Windows faced all the simulations of admission, and each other rule those that b
 | the rules for thin lanes and busy nodes; weighing trips | `thin,busy`; `weigh` | The same. | None here. They were made for refusals that only real processes showed. |
 | **the smoothed spread of a lane's waits** | `spread` | The same, in 33 simulations. | None. **Removed.** |
 
-Several rows cost no goodput, and stayed all the same. [The guarantees](../docs/guarantees.md) say that the admitted take some hundreds of milliseconds, that later refusals come at once, and that other shards go on.
+Several rows cost no goodput, and stayed all the same. [The guarantees](../docs/concepts/guarantees.md) say that the admitted take some hundreds of milliseconds, that later refusals come at once, and that other shards go on.
 The spread was also made for ten real machines, but [showed no gain there](admission.md#windows-refuse-with-room). We did not run those again.
 
 Removing windows would end [one known issue](bugs/shut-window.md), and make [another](bugs/narrow-outside.md) hit every cluster. No other removal ended one.

@@ -26,7 +26,7 @@ Temporal was not read for this.
 
 ## Figures
 
-The goal is 10,000 streams of 50 items a second, each within a flush and 5 ms. That is not shown. [The figures](../docs/streams.md#speed) were taken at a load of 130 to 220 on 32 cores, and that of 200 streams with the profile `ci`.
+The goal is 10,000 streams of 50 items a second, each within a flush and 5 ms. That is not shown. [The figures](../docs/coding/streams.md#speed) were taken at a load of 130 to 220 on 32 cores, and that of 200 streams with the profile `ci`.
 At 10,000 a try was aborted, and the cause was not looked for. Each item of a call costs an action, an acknowledgement and a page. To gather the items of many runs in one message is the first thing to try.
 
 Each of the six deliberate bugs is caught by a scripted story, and by the sweep of generated workflows.

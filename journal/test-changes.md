@@ -45,7 +45,7 @@ moved to `ballots.rs`, unchanged.
 | The liar forges entries only in a log that holds no work | **New, and weaker than first tried,** for the same reason. It tests Raft's assertions, and none of the ledger's. |
 
 Both were narrowed after they failed, and the failure is not fixed. It takes a peer that has the secret and lies, which
-the guarantees rule out. [The security page](../docs/security.md#how-it-is-checked) states the limit.
+the guarantees rule out. [The security page](../docs/operating/security.md#how-it-is-checked) states the limit.
 
 ## Smaller changes
 
@@ -158,7 +158,7 @@ The first table is their author's account. The second is by a second reader, who
 | Planned changes come first | **The judge is as strict; the schedules are narrower than first tried.** They were reordered after they failed. The reason holds: the judge blames a planned change for any rollback of a checkout not yet seen to end, and nothing polls one whose client has left. No older scenario changed. But none of the three now makes a planned change after a crash. Polling those checkouts would have kept that. |
 | The audit's order | **Stricter.** A checkout that is first read after the minute passes if it has ended by then, so reading the doubtful ones first leaves them less time. |
 | Five minutes for a listing | **Looser, only in the new shared runs.** No promise limits a listing's time, and every line is still judged by its own part. |
-| After a restore, a charge need not match its checkout (not listed above) | **New, and as loose as [the promise](../docs/backup.md#limits).** It applies only to a first call after the backup began. A second charge still fails, as a doctored record shows. |
+| After a restore, a charge need not match its checkout (not listed above) | **New, and as loose as [the promise](../docs/operating/backup.md#limits).** It applies only to a first call after the backup began. A second charge still fails, as a doctored record shows. |
 | `rules` resumes with other settings and TLS (not listed above) | **A harder case in place of an easier one,** with the same assertions. It no longer resumes with the same flags. |
 
 No other limit, rate or fault of an older scenario changed.
@@ -339,7 +339,7 @@ Its first run broke no promise, but failed its own demand that every mine goes o
 fault in the middle of that run's call leads to. The outside now answers such a run's call with `Unclear`. Since one
 other place had been reached by a single seed, the sweep also went from seeds 0..100 to 0..300.
 
-Then values became JSON, and an input that cannot be read came to [differ from nothing](../docs/values.md#the-same-input). Seed 56
+Then values became JSON, and an input that cannot be read came to [differ from nothing](../docs/coding/values.md#the-same-input). Seed 56
 and others failed, since the workload sent such a run another input, and the checker demands a conflict. The checker is unchanged.
 Those runs are now sent their own input in other bytes, which must join, and a story demands the join of another input, and
 the conflict once the build is mended. [A second reader](#a-second-reader-on-values-and-inputs) has judged both.
@@ -743,7 +743,7 @@ Read by someone who made none of them.
 | `guarantees.md`, `workflows.md` | Starts, signals and children are also bounded by memory. | That is the fix. |
 | `values.md` | An input that cannot be read gets 503, and no longer joins. | That is the fix. |
 | `workflows.md` | A parent whose id is used again gets a retryable failure for a child that another run still needs. | That is the fix. |
-| `operating.md` | A new cluster needs every node. | It did before these fixes too. |
+| `runbook.md` | A new cluster needs every node. | It did before these fixes too. |
 | `backup.md` | Another order is confirmed on a charge unless the gateway compares. | It is a known issue. It still promises more than before these fixes. |
 | `design.md` | A request may be refused without a wait once a window has lasted 3 s. | No reported bug asked for it. It is the cost of [keeping the line short](bugs/overload-by-luck.md). |
 | `workflows.md` | An undo does not wait for a child that was spawned, or joined and left. | No reported bug asked for it. It narrows a sentence that came with the fix of undos, to what the code does. |
@@ -840,9 +840,9 @@ Three more pages said *Mended* and admitted a remainder. [A panic's message](bug
 | `guarantees.md`, `design.md` | Runs that have begun may wait for memory, and a late step for word from its home. | Those are the fixes. |
 | `backup.md` | An idempotent step of a run that began after the backup fails in doubt. | That is the fix. |
 | `values.md` | A tuple that skips only its last field is refused. | It is the cost of refusing the others. |
-| `operating.md` | An override may need `--even-in-doubt`, and emptied data folders begin no new cluster. | Those are the fixes. |
+| `runbook.md` | An override may need `--even-in-doubt`, and emptied data folders begin no new cluster. | Those are the fixes. |
 | `workflows.md` | A parent whose child was put off asks again after up to 45 s. | Nothing promised less, but it is a warning and no mend. |
-| `README.md`, `workflows.md`, `tutorial.md`, `operating.md` | A timer needs a leader, a crash can close a call, and a restart waits for the coordinator. | Each sentence now has a condition that another document already gave. |
+| `README.md`, `workflows.md`, `tutorial.md`, `runbook.md` | A timer needs a leader, a crash can close a call, and a restart waits for the coordinator. | Each sentence now has a condition that another document already gave. |
 
 ## Tests that went by the host's clock, and tests that passed without their fixes
 
@@ -894,9 +894,9 @@ and no checker or sweep was changed. These had no entry:
 | where | what | does a fix justify it? |
 |---|---|---|
 | `guarantees.md` | A new or restored shard serves only once it is in the register. | Yes: lost data, [of the one](bugs/serves-before-registered.md) and [of the other](bugs/restored-shard-unregistered.md). |
-| `backup.md`, `operating.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bugs/restored-again.md). |
+| `backup.md`, `runbook.md` | A machine that is restored again is a bad disk, and two halt their shards. | Yes: [lost data](bugs/restored-again.md). |
 | `backup.md` | Every digit of a listed number counts. A run with over 32 ancestors is held to strangers' terms. | Yes: wrong answers, [one](bugs/long-numbers-pass-for-same.md) and [the other](bugs/terms-miss-live-children.md). |
-| `operating.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bugs/unused-cluster-halts.md) with nothing to lose. |
+| `runbook.md` | A cluster that has never had work begins again if all its data is gone. | Yes: [it halted](bugs/unused-cluster-halts.md) with nothing to lose. |
 | `growing.md` | A command gives up if nothing moves *forward*. | Yes: [it never ended](bugs/command-never-gives-up.md). |
 | `design.md` | In a lasting overload, `Retry-After` grows sooner. | Yes: [the backlog](bugs/refusals-outlast-cause.md). It is still 10 s at most. |
 | `workflows.md` | A kill's reply may wait 8 s, and get a retryable error first. | Yes: [calls after a kill](bugs/call-after-kill.md). Those that can still follow are a known issue. |
@@ -905,7 +905,7 @@ and no checker or sweep was changed. These had no entry:
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bugs/hung-up-order-acts.md) does all else. |
 | `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It was a known issue, and [is now mended](bugs/hung-up-order-acts.md). |
 | `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bugs/dropped-result-of-a-child.md) is mended. |
-| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bugs/signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bugs/race-in-a-shortage.md). |
+| `runbook.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bugs/signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bugs/race-in-a-shortage.md). |
 | `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bugs/skipped-field-joins.md). |
 | `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bugs/one-gateway-of-several.md). |
 | `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bugs/cut-link-and-restart.md). What is relayed is now signed. |

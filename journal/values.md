@@ -79,7 +79,7 @@ So a checkout pays about 3 µs, and its values take 39% more bytes. What those b
 The last row would also catch a type whose own two halves disagree, which is not JSON's doing, and fails at its first reading.
 
 **The same input.** This choice was wrong about order, and has been [undone](bugs/different-inputs-join.md). A false conflict tells a client to pick a new id, and so to pay twice. A false join only fails to
-point out a client's mistake. So [any doubt joins](../docs/values.md#the-same-input).
+point out a client's mistake. So [any doubt joins](../docs/coding/values.md#the-same-input).
 
 | option | verdict |
 |---|---|

@@ -5,7 +5,7 @@
 ## How it showed
 
 A stranger with one machine's certificate, on the path of another's dials, had the real node prove itself and passed that
-proof on. It was then sent that node's frames, and its own were obeyed. [security.md](../../docs/security.md#tls) says that it needs the secret too.
+proof on. It was then sent that node's frames, and its own were obeyed. [security.md](../../docs/operating/security.md#tls) says that it needs the secret too.
 
 ## Cause
 

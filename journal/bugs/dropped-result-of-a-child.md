@@ -21,7 +21,7 @@ The message is the one that tells of a child's end, so the last release understa
 
 ## What is left
 
-The list is only a hint. A parent still waits for its own question if over 4,096 children wait at one shard, or if the notification is lost. [The documents](../../docs/workflows.md#children) say so.
+The list is only a hint. A parent still waits for its own question if over 4,096 children wait at one shard, or if the notification is lost. [The documents](../../docs/coding/workflows.md#children) say so.
 
 ## Test
 

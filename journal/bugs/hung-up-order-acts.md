@@ -38,7 +38,7 @@ That gap was not only one of an application's own routes. On real processes, meg
 too, in plain and with TLS. They no longer do.
 
 No ingress can know of a hang-up that has not reached it, as when the client's own network is cut, or a proxy keeps the try open. Such a try
-differs in nothing from a new request, which must be carried out. [The guide](../../docs/http.md#the-generated-routes) now says so.
+differs in nothing from a new request, which must be carried out. [The guide](../../docs/reference/http.md#the-generated-routes) now says so.
 
 ## Test
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The manual](../../docs/questions.md#rules) says that a question's id with another value gets 409. In [a storm](../promise-check-14.md), a run took a question, and was killed before it answered.
+[The manual](../../docs/coding/questions.md#rules) says that a question's id with another value gets 409. In [a storm](../promise-check-14.md), a run took a question, and was killed before it answered.
 Another value under that id got 409 while the run lived. After its end, both values got 200 with `unanswered`.
 
 A question that is first asked after a killed run's end gets `unanswered` too, where the manual has `ended`. That says that the run may have acted on it, which errs on the safe side.

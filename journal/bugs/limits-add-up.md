@@ -37,7 +37,7 @@ With 24 shards of each service in place of 8, the same load took a node of 2 GiB
 
 Probably the cause is what each home may hold beyond its room, which does not shrink with their number: the run that goes first, one that has stood aside, and the last result that was let in.
 That has not been measured. To mend it, those would have to be counted for the whole node, while a home's leader knows only its own.
-And the limits are still reckoned one by one, so clients that also fill [their quarter](../../docs/starting.md#memory) would use up the margin.
+And the limits are still reckoned one by one, so clients that also fill [their quarter](../../docs/operating/starting.md#memory) would use up the margin.
 
 The test is `checks/stories/run a_hundred_shards_on_a_small_node`, which shows it by chance.
 

@@ -6,7 +6,7 @@
 
 Nodes' files were damaged one node at a time, each time after every shard had caught up. A bit flipped in a table of node 3, which
 restarted and caught up. Then node 2 lost part of its disk. Node 3 led, read its tables to rebuild node 2, and found the damage. With two
-bad disks the shard [halted](../../docs/operating.md#a-halted-shard), and stayed so.
+bad disks the shard [halted](../../docs/operating/runbook.md#a-halted-shard), and stayed so.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 On one node, a shard's manifest was overwritten with a neighbour's. The replica started from the neighbour's state, was found to have diverged, and
-its shard halted: one bad disk did not heal. An operator who [puts an item back](../../docs/operating.md#what-is-set-aside) under the wrong number does
+its shard halted: one bad disk did not heal. An operator who [puts an item back](../../docs/operating/runbook.md#what-is-set-aside) under the wrong number does
 the same, and on all three nodes no replica would have been left to object.
 
 ## Cause

@@ -46,7 +46,7 @@ does, it does in both, and in a first start it must found a cluster, since `up` 
 - A flag or command for the first start would tell, but the operator's interface is fixed without one.
 
 Only the newest file differs: with it the
-probe asks the later machines, and waits for them. [The guide](../../docs/growing.md) asks for it on any empty folder.
+probe asks the later machines, and waits for them. [The guide](../../docs/operating/growing.md) asks for it on any empty folder.
 
 ## Test
 

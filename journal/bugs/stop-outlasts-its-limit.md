@@ -21,7 +21,7 @@ such a call in time, an outside would need a way to be told of the stop, and to 
 
 ## Fix
 
-None. [The guide](../../docs/growing.md#draining-and-restarting) gives the limits as they are.
+None. [The guide](../../docs/operating/growing.md#draining-and-restarting) gives the limits as they are.
 
 ## What is left
 

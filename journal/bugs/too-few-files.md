@@ -14,7 +14,7 @@ Each table holds a file open, and a shard has up to sixteen of each size before 
 
 A node refuses to start unless it may open 32 files for each replica that the layout gives it, two for each node and 128 more. The error gives both figures, and says what to change.
 
-That is what a young shard needs. One of many gigabytes needs a file for each 64 MB as well, and a node can be given more replicas while it runs. So `docs/starting.md` asks for much more.
+That is what a young shard needs. One of many gigabytes needs a file for each 64 MB as well, and a node can be given more replicas while it runs. So `docs/operating/starting.md` asks for much more.
 
 ## What is left
 

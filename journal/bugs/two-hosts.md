@@ -25,7 +25,7 @@ is a dead boot, whose last messages may still be on their way, which rejoining a
 changes. Clocks only decide which host wins. If they are wrong the new host is refused, and its log says so.
 
 Two hosts at one address are one node to every peer, as is a copy of a running machine. That can only be if the network gives
-one address to two hosts, and [the guide](../../docs/growing.md#a-new-host) has a safe way round it.
+one address to two hosts, and [the guide](../../docs/operating/growing.md#a-new-host) has a safe way round it.
 
 ## What is left
 

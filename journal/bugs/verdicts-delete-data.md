@@ -17,7 +17,7 @@ That is skipped only for a retired replica whose last commit the leader's cuts s
 commits late. For the same reason, entries that a leader overwrites after an override are set aside too.
 
 Nothing reads that folder, and nothing removes it. A replica that has caught up proves little, as it is just when the shard has lost work that the copy matters.
-`status`, a gauge and a repeated warning show its size. An item has the layout of a shard's folder, so an operator can [put it back](../../docs/operating.md#what-is-set-aside).
+`status`, a gauge and a repeated warning show its size. An item has the layout of a shard's folder, so an operator can [put it back](../../docs/operating/runbook.md#what-is-set-aside).
 Copying the whole node instead was rejected: putting that back would take its other shards back in time.
 
 ## Test

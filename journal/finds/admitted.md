@@ -86,7 +86,7 @@ The scripts build `depot.rs` on the unchanged library, and run one `up` for each
 - **Fix.** Use them if the two share a zone.
 
 ## rot_halts_rebuild (hang, K81)
-- **Promise.** operating.md: an empty disk needs nothing of the operator, and "One such disk in a shard's three is safe". Strictly this is two bad disks, but nothing shows the first.
+- **Promise.** runbook.md: an empty disk needs nothing of the operator, and "One such disk in a shard's three is safe". Strictly this is two bad disks, but nothing shows the first.
 - **Trigger.** A bit flips in a running leader's table. A minute later, with `status` all ok, one follower comes back empty.
 - **Expected** a rebuild. **Got** `HALTED`, though the third replica is whole. If the leader restarts after the flip, all is well.
 - **Cause.** `crates/storage/src/store/inspection.rs:22` reads the tables once, after a start.

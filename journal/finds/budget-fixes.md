@@ -5,7 +5,7 @@
 A handler hangs, and a worker with the fix starts under the same label. A node freezes before the old worker is sent SIGTERM. Four of eight runs then stay paused.
 It showed in four runs of six, and not in the control. It also showed in the one run on `e8416c4f`, before findings were inherited.
 
-- **Breaks:** `docs/workers.md`: "newer workers with the same label also get a try once an old one is sent SIGTERM".
+- **Breaks:** `docs/operating/workers.md`: "newer workers with the same label also get a try once an old one is sent SIGTERM".
 - **Cause:** `Workers::inherit_harm` in `crates/protocol/src/workers/known_harm.rs`. [The bug's page](../bugs/inherited-bar-is-too-wide.md) has the fix, and two more flaws that reading showed.
 
 ## What held

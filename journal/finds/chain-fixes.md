@@ -3,7 +3,7 @@
 ## One search for paused runs kills workers without end
 
 - **Kind:** crash. **A regression** of `4ea2ff59`. [Mended](../bugs/search-kills-workers.md).
-- **Promise:** `docs/workers.md`: code that keeps killing its worker is held back.
+- **Promise:** `docs/operating/workers.md`: code that keeps killing its worker is held back.
 - **Trigger:** a new build's replay of nine sleepers in ninety ends the process. Its eight workers are restarted as they die. One search is sent, and gets 503.
 - **Cause:** `search` (`shard/workflows/search.rs`) asks itself again with no deadline, and each new worker clears the results.
 - **Script:** `workflows/search_kills_workers.py`. 123 and 138 deaths in the 35 s after the answer, in 2 tries of 2. None before the change.
@@ -18,7 +18,7 @@
 ## A chain that rests for a rate keeps the permits of the steps behind it
 
 - **Kind:** hang. **A regression** of `4ea2ff59`: before it the chain passed the rate, and ended. [Mended](../bugs/resting-chain-keeps-permit.md).
-- **Promise:** `docs/limits.md`: a limit on a step lasts until the step is over.
+- **Promise:** `docs/coding/rate-limits.md`: a limit on a step lasts until the step is over.
 - **Trigger:** no fault. A chain has a step with a limit on concurrency, and then another more often than its rate allows.
 - **Cause:** only a copy of the chain calls `report_limited_step`, and none is sent during a rest.
 - **Script:** `workflows/resting_chain_keeps_permit.py`. The control passes.
@@ -26,7 +26,7 @@
 ## After any outage, a slow clock runs the times of a later pause
 
 - **Kind:** wrong. **A regression** of `4ea2ff59`. [Mended](../bugs/outage-reopens-pause.md).
-- **Promise:** `docs/schedules.md`: the times of a pause get no runs.
+- **Promise:** `docs/coding/schedules.md`: the times of a pause get no runs.
 - **Trigger:** the clocks leap an hour, as after an outage. A schedule for every second is then paused for 80 s and resumed, and the clocks fall 70 s behind.
 - **Cause:** `Leaps::note_clock` never forgets a lead.
 - **Shown** on real nodes: five runs in five seconds, and none without the leap or before the change. That takes 100 s, so a unit test stands in for it.

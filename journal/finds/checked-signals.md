@@ -20,7 +20,7 @@ An independent test at `71ff3c13`, on three real nodes. Both finds are regressio
 
 - **Signals.** With a frozen worker, 2,500 from 300 senders were all taken, and all arrived. With no worker, each took 10 ms. With a frozen or full one it took 2 s, and 4 s through the Python client.
 - **A mixed cluster.** Nodes went to this build one by one, back to `6fd6bd7e`, and forward again through `finish-upgrade`. Workers of both SDKs changed a default three times. Runs were in flight at each change, with typed signals and stray nulls, and all succeeded.
-- **Deploys.** Eleven changes of defaults and workflows each put in force the manifest that `docs/catalog.md` names. So did two changes of a signal's type.
+- **Deploys.** Eleven changes of defaults and workflows each put in force the manifest that `docs/operating/catalog.md` names. So did two changes of a signal's type.
 - **The scripts of [the release's programs](released-programs-2.md)** for finds 3 to 7 and 10 passed.
 - **Rust,** linked and in a worker that restarts: a step stored a row's changing default, a replay kept its input's, and a malformed signal got 400. A linked `f32` took a Python workflow's 1/3.
 

@@ -5,7 +5,7 @@ An independent test of commit daa18448, by a record of what the three SDKs' clie
 ## 1. A try that an SDK's client has given up undoes a later, confirmed change of a schedule
 
 - **Kind:** loss.
-- **Promise:** P6, P31, P169 and P173. docs/http.md lists changes to schedules among the requests that "must not act after their client has given up". journal/schedules.md says that a `pause` which has timed out cannot act after the `resume` that follows it.
+- **Promise:** P6, P31, P169 and P173. docs/reference/http.md lists changes to schedules among the requests that "must not act after their client has given up". journal/schedules.md says that a `pause` which has timed out cannot act after the `resume` that follows it.
 - **Trigger:** one machine freezes for some seconds, with a `putSchedule` unread, and does not get the client's reset. There is no proxy. The client goes to the next ingress by itself, and is confirmed. It then puts another input, or deletes the schedule, and is confirmed again.
 - **Got:** when the machine wakes, the schedule has the old input again. A deleted schedule comes back. No client is told.
 - **Cause:** `ScheduleHandle::change` (`crates/tidewater/src/schedules.rs`) is a compare-and-set, but the ingress reads the version, and does so only when it gets to the request. So a late try reads the newest version, and wins.
@@ -20,7 +20,7 @@ An independent test of commit daa18448, by a record of what the three SDKs' clie
 ## 2. A kill that is rolled back still takes the run's permits
 
 - **Kind:** wrong. With `--waiter` it is a hang.
-- **Promise:** P178, P4 and P63. docs/limits.md: a limit "holds across the cluster and through outages".
+- **Promise:** P178, P4 and P63. docs/coding/rate-limits.md: a limit "holds across the cluster and through outages".
 - **Trigger:** a run is killed while one of its results is unsaved. That service's nodes die, and within 5 s the kill is rolled back with the result. The kill's client has given up with no answer, and does not send it again.
 - **Got:** the run goes on, but its ticket is gone. If it held the permit, a second run gets in beside it, under a limit of one.
   If it was waiting, it still waits 20 s after the permit is free, and `limits` shows no holder and no waiter. Nothing in the code would wake it.
@@ -35,7 +35,7 @@ An independent test of commit daa18448, by a record of what the three SDKs' clie
 ## 3. The Python and TypeScript clients hide that a listing is incomplete
 
 - **Kind:** wrong.
-- **Promise:** P186. docs/history.md says that a page which may miss runs has `"incomplete": true`, and that the clients have the search as `runs`. `listing-misses-runs.md` says that runs are missed "no longer in silence".
+- **Promise:** P186. docs/operating/history.md says that a page which may miss runs has `"incomplete": true`, and that the clients have the search as `runs`. `listing-misses-runs.md` says that runs are missed "no longer in silence".
 - **Trigger:** thousands of runs end between two pages of `runs()`. The script holds up the request for the second page while 14,000 runs are cancelled. No node fails.
 - **Got:** about 8,434 of the 14,000 runs, with no exception, warning or flag. The cluster had marked the page.
 - **Cause:** `AsyncClient.runs` (`sdks/python/src/tidewater/_client.py`) and `Client.runs` (`sdks/typescript/src/client.ts`) read only `workflows` and `next`. They drop `incomplete`, and `silent` too. Rust's client and `workflows list` pass both on.

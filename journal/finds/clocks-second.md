@@ -6,7 +6,7 @@ The scripts wait for fixed times, so unit tests in `leap_tests.rs` stand in for 
 ## 1. A clock that is put back runs the lost cluster's times again
 
 - **Kind:** wrong. A regression.
-- **Promise:** `docs/schedules.md`: "No scheduled time gets two runs, whatever crashes, splits or clocks do."
+- **Promise:** `docs/coding/schedules.md`: "No scheduled time gets two runs, whatever crashes, splits or clocks do."
 - **Trigger:** a cluster runs twelve times after its backup, and is lost. It is restored half an hour later. The clock is then put back by half an hour, and those times run again.
 - **Cause:** `Leaps::doubt_restore` in `S/leaps.rs` took any such clock for one that had been ahead at the restore.
 - **Fix:** that fix is undone, and [its bug](../bugs/restore-under-fast-clock.md) is open.

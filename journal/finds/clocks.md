@@ -3,7 +3,7 @@
 An independent test of commit `f2e257bf`, on the unchanged programs. Its scripts used libfaketime. Each find showed in every one of at least three runs, and its control passed as often.
 Finds 4 and 5 have cases in `tools/cases/operator`. The scripts of the others depended on the host's speed, so unit tests and simulations stand in for them. `S/` is `sdks/rust/src/application/built_in/schedules/`.
 
-Finds 1, 2, 3 and 5 break this promise of `docs/schedules.md`: "To a clock that leaps ahead, the times between are missed. Once it is set right they come after all, and only the times that ran early do not."
+Finds 1, 2, 3 and 5 break this promise of `docs/coding/schedules.md`: "To a clock that leaps ahead, the times between are missed. Once it is set right they come after all, and only the times that ran early do not."
 
 ## 1. A restored cluster that begins under a fast clock stops every schedule until that clock's date
 
@@ -32,7 +32,7 @@ Finds 1, 2, 3 and 5 break this promise of `docs/schedules.md`: "To a clock that 
 ## 4. An ingress whose clock is ahead ends a token's overlap at once
 
 - **Kind:** wrong.
-- **Promise:** `CHANGELOG.md`: "One wrong clock does not change a token's overlap." `docs/guarantees.md`: apart from timers, schedules and rates, "no other answer depends on a clock".
+- **Promise:** `CHANGELOG.md`: "One wrong clock does not change a token's overlap." `docs/concepts/guarantees.md`: apart from timers, schedules and rates, "no other answer depends on a clock".
 - **Trigger:** all three machines are up, and one clock is two hours ahead. A right node takes `tokens revoke --after-s 3600`. The three ingresses then answer 200, 401 and 200. A client does not retry a 401.
 - **Cause:** `Token::caller_if` in `crates/tidewater/src/http/token.rs` compares the expiry with the node's own clock. Only the start of the overlap and `revoke_expired` use the median. By reading, `tokens list` at that node leaves the token out.
 - **Fix:** [its page](../bugs/fast-ingress-cuts-overlap.md).
@@ -40,7 +40,7 @@ Finds 1, 2, 3 and 5 break this promise of `docs/schedules.md`: "To a clock that 
 ## 5. A restore of an old backup keeps the old rules, and nothing says so
 
 - **Kind:** promise.
-- **Promise:** the one above, and every other fix that waits for `finish-upgrade`. Neither `docs/backup.md` nor the steps of "Upgrading from 6f4629af" name that command.
+- **Promise:** the one above, and every other fix that waits for `finish-upgrade`. Neither `docs/operating/backup.md` nor the steps of "Upgrading from 6f4629af" name that command.
 - **Trigger:** this build restores a backup of `6fd6bd7e` onto as many machines as it had. The new cluster has only new nodes, but runtime version 22. `restore`, `up` and `status` do not say so. The case shows one mended bug that is back: a leap of an hour uses up an hour of a schedule's times. With `--machines 4` (control) the same backup gives version 23.
   Backups of `6f4629af` do the same, with a cluster file too, and so do that release's folders. By reading, the mended losses of twins and losers are back as well.
 - **Cause:** `local_layout` and `ClusterFile::shape_for_backup` keep the saved layout with its `runtime_version`, while `Layout::moved_to` takes the build's own.
@@ -49,7 +49,7 @@ Finds 1, 2, 3 and 5 break this promise of `docs/schedules.md`: "To a clock that 
 ## 6. A schedule that is deleted and put again runs a time twice
 
 - **Kind:** wrong.
-- **Promise:** `docs/schedules.md`: "No scheduled time gets two runs, whatever crashes, splits or clocks do", and "A schedule that is deleted and put again runs no time that it had already dealt with."
+- **Promise:** `docs/coding/schedules.md`: "No scheduled time gets two runs, whatever crashes, splits or clocks do", and "A schedule that is deleted and put again runs no time that it had already dealt with."
 - **Trigger:** a clock that is a month ahead runs a time early, and is set right. The schedule is deleted and put again, and lists that time as its next. When the time comes, the first run has expired, and the workflow runs again under the same id. Without the deletion (control) the time is left out.
 - **Cause:** `write` in `S/mod.rs` drops the row's `leaps.used` at a deletion. `LAST_CURSORS` has only the cursor, which had gone back, and a new row uses it only in `note_beginning`. So only the run's id guards the time, for one retention.
 - It showed in 5 runs of 5, and the control passed in 3 of 3. The case takes about 100 s, since it must outlast the shortest retention on a clock that runs 100 times too fast.

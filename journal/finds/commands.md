@@ -5,7 +5,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## `init --config` sends the operator's token in clear (security)
 
-- **Promise.** docs/security.md: off loopback a cluster has TLS, and "the operator's commands … follow by themselves".
+- **Promise.** docs/operating/security.md: off loopback a cluster has TLS, and "the operator's commands … follow by themselves".
 - **Trigger.** `init --config` starts before any machine's name resolves. **The Helm chart's Job does that in a plain installation:** in one unchanged run of `tools/kubernetes/rollout.py`, its first pod logged `http://tw-2…:7001` for 30 s. That test passes because the Job starts a second pod.
 - **Got** `Authorization: Bearer` and the operator's token in plain HTTP, to every machine, at each try. It is read from the wire. After 30 s the command exits with 4. That token cannot be changed without a stop of the whole cluster.
 - **Cause.** `operator/init.rs`, `init_by_file`, sets `plan.tls = plan.is_exposed()` once. `Plan::is_exposed` passes over addresses that are unresolved.
@@ -16,8 +16,8 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## With one machine dead, a rebooted machine never writes `cluster.json`, so its workers cannot start (hang)
 
-- **Promise.** docs/operating.md, "A suspended replica": "The other two can then restart without it, even both at once". P23: the file appears once requests are taken. P26: with any one machine down, every request ends.
-- **Trigger.** One machine of three dies, and is suspended. The others reboot. Their workers are given the cluster's folder, as docs/workers.md allows.
+- **Promise.** docs/operating/runbook.md, "A suspended replica": "The other two can then restart without it, even both at once". P23: the file appears once requests are taken. P26: with any one machine down, every request ends.
+- **Trigger.** One machine of three dies, and is suspended. The others reboot. Their workers are given the cluster's folder, as docs/operating/workers.md allows.
 - **Got** `/readyz` at 200 and orders accepted with 202, but no `cluster.json`. Each worker exits with "neither the folder of a running cluster nor its `cluster.json`", so no order ends.
 - **Cause.** `Up::prepare` removes the file, and `up/readiness.rs`, `Waiter::obstacle`, waits until every shard is *caught up*, which none can be while the third is away.
   Until then `Supervisor::reap` also ends `up` if any child exits (read, not run).
@@ -27,7 +27,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## A setting that is appended to the cluster file is ignored in silence (promise)
 
-- **Promise.** docs/starting.md: settings "may change from one start to the next", and of `machines`, `[shards]` and `[nodes]`: "`up` refuses an edit here".
+- **Promise.** docs/operating/starting.md: settings "may change from one start to the next", and of `machines`, `[shards]` and `[nodes]`: "`up` refuses an edit here".
 - **Trigger.** `echo 'retention_hours = 2160' >> cluster.toml` for a cluster that exists, and a restart. The file that `init-cluster` writes ends in `[nodes]`, so the line lands there.
 - **Got** no word from `up`, and 168 hours in every shard. So an id that the operator believes kept for 90 days could run, and charge, again after seven. The script reads the leaders' figure, and does not wait for that.
 - **Cause.** `cluster/file/mod.rs`, `check_against`, walks only the names in `[shards]`.
@@ -38,7 +38,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## `certificates` replaces sound certificates with ones that nobody accepts (promise)
 
-- **Promise.** docs/security.md: "It keeps the authority, so machines that have not changed need nothing new", and "You may put files from an authority of your own under the same names".
+- **Promise.** docs/operating/security.md: "It keeps the authority, so machines that have not changed need nothing new", and "You may put files from an authority of your own under the same names".
 - **Trigger.** `authority.pem` and `authority.key` are the operator's own, and `certificates` is run, as for a new machine.
 - **Got** exit 0, with every machine's certificate and key overwritten. After a start with them, commands fail with `UnknownIssuer`.
 - **Cause.** `cluster/certificates.rs`, `issue`, takes the issuer's name from `authority_params()`, and not from `authority.pem`.
@@ -48,7 +48,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## A renewal that was refused is installed all the same (promise)
 
-- **Promise.** docs/security.md: "If they cannot be used, the log says why and the old ones stay, but the node would not start again with them."
+- **Promise.** docs/operating/security.md: "If they cannot be used, the log says why and the old ones stay, but the node would not start again with them."
 - **Trigger.** A machine gets an `authority.pem` that does not fit its certificate.
 - **Got** "the old ones stay in use" in the log. But `DIR/certificates/authority.pem` is overwritten. Commands on that machine exit with 4, and clients that trust the file named in `cluster.json` fail.
   A node that is then killed does start with those files, and can link to nobody (run once).
@@ -59,7 +59,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## A host that is typed twice is two failure domains (promise)
 
-- **Promise.** docs/starting.md: "Each rack, or each host without one, is a failure domain, and no two replicas of a shard share one. There must be at least three domains." P25.
+- **Promise.** docs/operating/starting.md: "Each rack, or each host without one, is a failure domain, and no two replicas of a shard share one. There must be at least three domains." P25.
 - **Trigger.** `init-cluster 10.9.0.1,10.9.0.1,10.9.0.3`.
 - **Got** a cluster that serves, with `status` all `ok` and no warning. One host has a majority of every shard, so work can be confirmed from that host alone.
 - **Cause.** `Machine::domain`, in `operator/init_cluster.rs` and `cluster/file/mod.rs`, falls back on the machine's name. `ClusterFile::hosts` refuses only a repeated name.
@@ -69,7 +69,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## A decommissioned machine raises alarms for ever (promise)
 
-- **Promise.** docs/growing.md: "To retire the machine for good, `decommission` it and switch it off." docs/console.md: the top of each page has "what needs attention".
+- **Promise.** docs/operating/growing.md: "To retire the machine for good, `decommission` it and switch it off." docs/operating/console.md: the top of each page has "what needs attention".
 - **Trigger.** Just that. Every replacement of a machine ends so.
 - **Got** `tidewater_node_up … 0`, which is the condition of `TidewaterNodeDown`. In Chromium every page has "1 problem: No answer from node-3 on m3". No command clears either.
 - **Cause.** `http/operator/watching/metrics.rs`, `Scrape::new`, and `overview.rs` list every node of the layout, and do not know which are decommissioned.
@@ -79,7 +79,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## With racks, every report gives the rack's name as the machine's (promise)
 
-- **Promise.** docs/operating.md: `incidents` says "which machine". docs/monitoring.md: nodes are labelled with their `machine`.
+- **Promise.** docs/operating/runbook.md: `incidents` says "which machine". docs/operating/monitoring.md: nodes are labelled with their `machine`.
 - **Trigger.** Hosts are written `HOST@RACK`, and m4 dies.
 - **Got** the machine `rack1` in `status`, the metrics, the console and the incident. None names m4, which is what `drain`, `restart --machine` and `decommission` take.
   A power cut reads "node-0 and node-3 on r0, node-1 and node-4 on r1 and r2 went down" (seen on `6fd6bd7e`).
@@ -89,7 +89,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## `workflows kill` says "It has failed" of a run whose charge is still open (promise)
 
-- **Promise.** docs/stopping.md: the run is `killing` until each step is closed, and only then fails.
+- **Promise.** docs/coding/stopping.md: the run is `killing` until each step is closed, and only then fails.
 - **Trigger.** The gateway is silent, and the kill is run again, as it advises, after 10 s.
 - **Got** "It has failed: it has waited 12 s for step 7 `payment/charge`" on standard output. The exit code and standard error are right, and contradict it.
 - **Cause.** `operator/workflows.rs`, `One::kill`, looks at `reason` before `is_killing`, and a stuck run has a reason.
@@ -98,7 +98,7 @@ Each showed its bug 4 times of 4, and passed with `--control`. None lost data or
 
 ## A rolling restart is said to have put outside calls at risk (promise)
 
-- **Promise.** P87: a handover or a stop closes no call. docs/console.md: `calls_at_risk` names the shards whose calls may have been closed.
+- **Promise.** P87: a handover or a stop closes no call. docs/operating/console.md: `calls_at_risk` names the shards whose calls may have been closed.
 - **Trigger.** `restart --rolling` on an idle cluster of four. It depends on when leaders are handed back, so list it as `by chance` while it is open.
 - **Got** "m3 was stopped on purpose … Steps whose outside calls were under way on payment/1 may have failed." In one run, another of its incidents had the impact `outage`.
 - **Cause.** `http/operator/watching/incidents.rs`, `IncidentReport::new`, excuses only leaders that were stopped in that same incident. A node that hands a shard back meanwhile counts as having lost it unannounced.

@@ -1,13 +1,13 @@
 # Losers, twins and kept chains: finds in the change since 6fd6bd7e
 
 The scripts are in `rust/`. They import its unchanged `lab.py`, and need the new `twins.rs` and `twins_lab.py`. `A/` is `sdks/rust/src/application/`, and
-quotations are from `docs/workflows.md`. "Both" means linked and in a worker.
+quotations are from `docs/coding/workflows.md`. "Both" means linked and in a worker.
 Every control passed. No case needs a crash.
 
 ## New in this change: 6fd6bd7e passes each
 
 ### 1. second_batch_stalls (hang)
-- **Promise:** a run may have 10,000 children (`docs/size-limits.md`), and twins only wait "until a child that has lost has ended".
+- **Promise:** a run may have 10,000 children (`docs/reference/size-limits.md`), and twins only wait "until a child that has lost has ended".
 - **Trigger:** a `join_all` of 2,000 children loses a race, and the batch is started again under new ids with the same inputs. Both.
 - **Got** no end in 30 s, 503s, and unrelated one-line workflows that time out after 10 s. 6fd6bd7e takes 0.7 s, and the control, with other inputs, 1.6 s. In a longer run it had not recovered after 150 s, and 88 of 260 other runs had failed. 1,000 children show it too, and 500 take 2.7 s.
 - **Cause,** by reading: each result wakes every waiter (`behind_losers` in `Execution::deliver`), and each then searches `cancelled_children` (`must_wait` in `A/gate.rs`). That is cubic, on the node's thread, and a replay repeats it.
@@ -20,7 +20,7 @@ Every control passed. No case needs a crash.
 - **Fix:** have such a node treat the `lost` of an open command as a `drop`. A run that once answered "not 23" keeps that answer after `finish-upgrade`.
 
 ### 3. forever_ends_on_old_worker (wrong)
-- **Promise:** "`Retry::forever()` has no last attempt" (P102), and in a deploy "Nothing fails" (`docs/workers.md`).
+- **Promise:** "`Retry::forever()` has no last attempt" (P102), and in a deploy "Nothing fails" (`docs/operating/workers.md`).
 - **Trigger:** a new worker has the first try under way, and a worker with 6fd6bd7e's SDK takes the run over, as when a deploy is taken back. The try is refused.
 - **Got** `failed: the depot is busy` after one try, for good. A takeover after several tries pauses the run instead.
 - **Cause:** `ask_with_retries` now sends the first try with no `retry`, behind no patch. Retry settings are not compared in a replay, so the old SDK believes that the node has made all the tries.
@@ -54,7 +54,7 @@ Every control passed. No case needs a crash.
 Each gives `succeeded`, no `leftovers`, and no room, in both.
 
 ### 8. twin_child_with_map (loss)
-- **Promise:** a child is "a twin of another with the same workflow and input", and waits or is named. In the same input, a map's order does not count (`docs/values.md`).
+- **Promise:** a child is "a twin of another with the same workflow and input", and waits or is named. In the same input, a map's order does not count (`docs/coding/values.md`).
 - **Trigger** and **cause:** as in 4, with eight entries. The second child does not wait, and the first one's undos release all of its rooms.
 
 ### 9. twin_with_named_undo (loss)

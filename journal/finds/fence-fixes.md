@@ -10,7 +10,7 @@ Against 76a9eafd. Paths under "Cause" begin at `crates/`. `--release` runs a cas
 - Fix: a node that had no replica when it heard the news need not boot again. Or leave as on SIGTERM, or have `drain` wait for the calls.
 
 ## coordinator-forgets-a-decommission (hang; new in faab9b6d, 6fd6bd7e passes)
-- Promise: operating.md, "A halted shard": a coordinator with three empty disks can begin again. growing.md: a decommission "cannot be undone". P76: with one replica silent for 5 s, another may restart.
+- Promise: runbook.md, "A halted shard": a coordinator with three empty disks can begin again. growing.md: a decommission "cannot be undone". P76: with one replica silent for 5 s, another may restart.
 - Trigger: m0 is decommissioned and stays up, as its pod does under the chart. The coordinator's three disks are lost, and it is overridden.
 - Got: six shards stay `NOT CAUGHT UP`, each "waits for node-0". When one machine then dies and another restarts 9 s later, all six have no leader. 2 of 2, and the control passes.
 - Cause (from reading): the new coordinator's lists are empty, so it moves replicas back to m0, which is alive and preferred. m0 has saved that it is decommissioned, and ignores each invitation (`protocol/src/node/dispatch.rs`). A welcome newcomer is never given up (`protocol/src/coordinator/placement.rs`).

@@ -30,13 +30,13 @@ Against b3293fb3. Paths under "Cause" begin at `crates/`. `--old` runs a case of
 - Cause: `doubts` holds a former address back until a peer's own file lists it. That looks meant, so the manual needs the new order of steps.
 
 ## emptied-partner-of-a-new-host (hang; new, 6fd6bd7e passes)
-- Promise: operating.md, "A suspended replica": the other two restart "even if one of their disks is old or empty".
+- Promise: runbook.md, "A suspended replica": the other two restart "even if one of their disks is old or empty".
 - Trigger: m0 has a new host, and m1 still has the old file. m2 is suspended, and m1 comes back on an empty folder.
 - Got: no checkout in 25 s.
 - Cause: m1 believes a first claim only at its file's address, or from a third node (`doubts`). It may be a needed price, but the manual does not name it.
 
 ## new-host-put-back-is-locked-out (hang; new, 6fd6bd7e passes)
-- Promise: operating.md: a node with an old or empty disk catches up, and needs nothing of the operator.
+- Promise: runbook.md: a node with an old or empty disk catches up, and needs nothing of the operator.
 - Trigger: before the peers have the new file, the new host boots once without its volume, and then with it.
 - Got: it "takes no further part", for the 30 s that it was tried, and its log says to switch it off.
 - Cause: `after_refusal` claims again only if it is dialled, and the peers dial the old address.
@@ -48,7 +48,7 @@ Against b3293fb3. Paths under "Cause" begin at `crates/`. `--old` runs a case of
 - Cause: `tells_folders_apart` comes into force everywhere at once, and ousts both put-back folders.
 
 ## unreadable_small_file (promise; not run on 6fd6bd7e, which has no `id` or `hosts-of-`)
-- Promise: operating.md: a node whose WAL is damaged catches up. starting.md: a damaged list of hosts is learnt again.
+- Promise: runbook.md: a node whose WAL is damaged catches up. starting.md: a damaged list of hosts is learnt again.
 - Trigger: one bad ext4 inode: `flush-log/id`, `damaged-at`, `ended-N` or `hosts-of-NODE.json`.
 - Got: the node does not serve again. A bad segment is now handled.
 - Cause (from reading): only segments lead to `replace_log`, and a rename of or over a bad inode fails. `host_list.rs` passes on every error but `NotFound`.

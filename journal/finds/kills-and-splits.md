@@ -3,7 +3,7 @@
 Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, with their lines in each `cases.tsv`. `shard/` stands for `crates/protocol/src/shard/`.
 
 ## kill_misses_splitting_shard (wrong)
-- **Promise** (P129, P130). docs/stopping.md: "Did not happen: Steps that never ran, and never will", "No other call takes effect after the run's end", and a kill waits "through failovers, splits and restarts".
+- **Promise** (P129, P130). docs/coding/stopping.md: "Did not happen: Steps that never ran, and never will", "No other call takes effect after the run's end", and a kill waits "through failovers, splits and restarts".
 - **Trigger.** No fault. A *paused* run has a chain under way (a slow handler, or a charge that waits for its worker), and is killed while `grow` splits that service, within about one flush of the split's last batch.
 - **Expected** no charge. **Got** "Did not happen (2): step 0 `bank/check`, step 1 `bank/charge`", and the at-most-once charge is then made.
 - **Repeats** 3 of 3 (1 or 2 of about 25 kills each, flushes of 200 ms). An earlier form with an absent worker showed 2 of 3. The control kills 120 after the split: none is charged.
@@ -11,7 +11,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** In `close_step`, drop a recall with no key while any of the shard's slots is frozen. The home repeats it, and is then told to ask the child too.
 
 ## kill_believes_former_owner (wrong)
-- **Promise** (P129, P130). docs/stopping.md: "Idempotent calls with no clear answer" are "In doubt, and may still happen"; "Failed" is for steps "by their own result".
+- **Promise** (P129, P130). docs/coding/stopping.md: "Idempotent calls with no clear answer" are "In doubt, and may still happen"; "Failed" is for steps "by their own result".
 - **Trigger.** No fault and no race. A run with over 1,000 journal lines retries a declined payment for ever. The bank's service is split. Any time later a try is taken but its answer is lost, the run pauses, and it is killed.
 - **Expected** "In doubt, and may still happen". **Got** "Failed (1): step 1000 `bank/pay` (declined: no funds)", though the customer has paid.
 - **Repeats** 3 of 3. The control, with no split, says in doubt.
@@ -19,7 +19,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** For a recall with no key, rank a finalised provisional refusal below `InDoubt`.
 
 ## drained_machine_has_calls (promise)
-- **Promise** (P238, P232, P87). docs/growing.md: `drain` "moves every replica off a machine, so that it can be switched off", and "None of it loses or rolls back work".
+- **Promise** (P238, P232, P87). docs/operating/growing.md: `drain` "moves every replica off a machine, so that it can be switched off", and "None of it loses or rolls back work".
 - **Trigger.** At-most-once calls take some seconds to reach the outside. `drain` exits with 0 (in under a second), and the machine is then switched off hard (SIGKILL). A SIGTERM waits for the calls and closes none (1 run), but the guide does not ask for one.
 - **Expected** no cost. **Got** 6 of 12 payments closed by `resolve`: all those that the machine had begun as leader. The worker that makes them is alive throughout.
 - **Repeats** 3 of 3. The control kills the drained node after the calls have ended.
@@ -27,7 +27,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** Report `has_calls_under_way` for each node, and have `drain` and `decommission` wait for a live node's calls to end and be told.
 
 ## paused_call_blocks_split (hang)
-- **Promise** (P232, P242). docs/growing.md: "Any service can be split", "Each change holds some requests up for a few flushes", and the moving keys wait only "for the slowest outside call under way".
+- **Promise** (P232, P242). docs/operating/growing.md: "Any service can be split", "Each change holds some requests up for a few flushes", and the moving keys wait only "for the slowest outside call under way".
 - **Trigger.** No fault. A run is paused because its call fits no worker (its input has a field that the worker lacks, as after a deploy that was taken back). Nothing is with the outside. `grow` splits that service.
 - **Expected** the split to end, as it does when no worker is connected at all. **Got** exit 3, with only "bank/1 has got 0 rows from its parent". The cluster goes on trying, and a growth cannot be taken back, so half of the service's keys are frozen again and again: other orders took 4 s, against under 0.1.
 - **Repeats** 3 of 3. In the control the runs leave the field out.
@@ -35,7 +35,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** When the slots freeze, withdraw their unsent first calls as `withdraw` does, and pass `NeverCalled` to the child with the last pieces.
 
 ## new_machines_cut_retention (promise), in `operator/`
-- **Promise** (P202, P126). docs/starting.md: "If neither the file nor a flag gives a retention, the retention stays as it last was… The shards store it, so a machine that is new or has lost its folder does not shorten it."
+- **Promise** (P202, P126). docs/operating/starting.md: "If neither the file nor a flag gives a retention, the retention stays as it last was… The shards store it, so a machine that is new or has lost its folder does not shorten it."
 - **Trigger.** No fault. Three machines have `up --retention-hours 8760`. Three more join by `grow`, with no flag. A worker then adds a service.
 - **Expected** 8,760 hours on every shard. **Got** 168 on `gifts/2`, whose replicas are all on the new machines, and 8,760 on `gifts/0` and `gifts/1`. So a third of that service's ids would run and charge again after a week. As in `empty_backup_cuts_retention`, the script reads the leaders' own figures from a backup, and does not wait for the week.
 - **Repeats** 3 of 3. The control adds the service before the growth.
@@ -43,7 +43,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** Keep the retention in the layout, or have a joining machine inherit it with the layout.
 
 ## search_lists_replaced_child (wrong, minor)
-- **Promise** (P186). docs/history.md: `state` finds the runs that are in that state. `Client::runs`: "Each comes once".
+- **Promise** (P186). docs/operating/history.md: `state` finds the runs that are in that state. `Client::runs`: "Each comes once".
 - **Trigger.** A parent's id is used again after its retention, while the outcome of its child, which ended later, is still kept. The child runs again, as documented. The hour passes under libfaketime on all nodes, and the clocks are true again before the id is used. It takes about 90 s.
 - **Expected** one run, `running`, as `show` says. **Got** two for `id=1` and `state=any`, and `state=succeeded` lists the child whose call is still open. It lasts while the new run is in memory.
 - **Repeats** 3 of 3. The control does not use the id again.
@@ -51,7 +51,7 @@ Commit 6fd6bd7e. The scripts are in `workflows/`, but for one in `operator/`, wi
 - **Fix.** Skip a stored candidate whose key is in `by_key`, or is delegated.
 
 ## kill_resolves_answered_call (hang, minor)
-- **Promise** (P128). docs/stopping.md: a step that "has run" is closed by "reading its outcome", in "a few flushes". The guides do let a kill wait for an outside that still has one of its steps.
+- **Promise** (P128). docs/coding/stopping.md: a step that "has run" is closed by "reading its outcome", in "a few flushes". The guides do let a kill wait for an outside that still has one of its steps.
 - **Trigger.** A charge is open or unclear when its shard splits, and is then settled as approved. Its chain goes on to a slow step. Later the bank is down, and the run pauses and is killed.
 - **Expected** "Happened: `bank/charge`" at once. **Got** `killing` after 20 s, and about 24 more `resolve`s from `bank/1` for the settled charge. `--abandon` is the way out.
 - **Repeats** 3 of 3. The control, with no split, ends with no `resolve`.

@@ -6,7 +6,7 @@ An independent test of commit f2e257bf, by a record of clients' requests. Paths 
 ## 1. Workers' decisions that wait for memory take every node down, again after each restart
 
 - **Kind:** crash, and then a hang of the whole cluster.
-- **Promise:** P205, P28 and P63. docs/starting.md: "Runs grow with their results, and at the limits they wait. Nothing is lost", and they "all go on in turn without help".
+- **Promise:** P205, P28 and P63. docs/operating/starting.md: "Runs grow with their results, and at the limits they wait. Nothing is lost", and they "all go on in turn without help".
 - **Trigger:** no fault. Nodes have 1 GiB. 3,000 runs with small inputs sleep until one moment, and each then sends a step 900 KB. 4,000 runs of 500 KB do as well.
 - **Got:** all three nodes abort for want of memory, and do so again 10 to 25 s after each restart. That went on for the 75 s that it was watched, with no client but one listing. After a restart with no limit, 2,000 of 2,000 such runs succeeded, so nothing is lost.
 - **Cause:** `take_decision` (`protocol/src/shard/workflows/activations.rs`) accepts a decision of any size, and keeps it in the run's `History`. Only `ring_an_alarm` (`alarms.rs`) looks at memory: it puts the run in line, with the decision still held and counted nowhere.
@@ -18,7 +18,7 @@ An independent test of commit f2e257bf, by a record of clients' requests. Paths 
 ## 2. Queries that read a large row make a node close its workers' connections, and other clients' charges are closed
 
 - **Kind:** promise.
-- **Promise:** P39 and P37: load alone leaves no call unresolved. docs/guarantees.md, "Closed calls", names only faults. docs/security.md does list the bound of 256 MiB, but not that honest workers reach it, nor the bound of 128 MiB.
+- **Promise:** P39 and P37: load alone leaves no call unresolved. docs/concepts/guarantees.md, "Closed calls", names only faults. docs/operating/security.md does list the bound of 256 MiB, but not that honest workers reach it, nor the bound of 128 MiB.
 - **Trigger:** no fault, and no limit on memory. 1,500 clients each send a query whose handler reads one row of 900 KB and returns its length. Twenty at-most-once calls of the same workers are on their way meanwhile.
 - **Got:** "closed a worker's connection: it has asked for too much at once", many times over. The open calls are resolved, and end as `closed`. Steps that read such rows close connections too: 21 times for 1,452 runs.
 - **Cause:** a worker's window counts only requests' bytes, so 256 small requests may each ask for a row. `answer_read` (`protocol/src/workers/sending.rs`) writes every answer at once.
@@ -57,11 +57,11 @@ An independent test of commit f2e257bf, by a record of clients' requests. Paths 
 ## 5. A passing read error of shared storage still halts every shard
 
 - **Kind:** hang. It is K82, which `passing-read-error.md` lists as mended.
-- **Promise:** P27. docs/guarantees.md: a node whose disk fails "logs why, stops serving, and keeps trying to start again". That page of the journal says that it "steps down and keeps its data".
+- **Promise:** P27. docs/concepts/guarantees.md: a node whose disk fails "logs why, stops serving, and keeps trying to start again". That page of the journal says that it "steps down and keeps its data".
   The page admits that the WAL is "judged as before", and `unreadable-file-stops-node.md` admits a halt for an error "at their start". Neither says that stepping down causes such a start.
 - **Trigger:** the storage under three running machines refuses reads for about three seconds, while writes succeed. Clients ask about checkouts that are not in the page cache. No byte is changed.
 - **Got:** each node steps down, starts again 100 ms later, and sets its sound WAL aside as damaged. The coordinator and the shards are `HALTED`, and no checkout can be read 25 s after the fault.
-  Putting the earliest items back, as docs/operating.md says, restored 200 of 200 checkouts (`--put-back`, one run).
+  Putting the earliest items back, as docs/operating/runbook.md says, restored 200 of 200 checkouts (`--put-back`, one run).
 - **Cause:** `SegmentFolder::read` (`storage/src/flush/segments.rs`) drops the cached pages, and takes the first `EIO` for damage. It does not go through `read_saved`, whose probe would fail. `Flusher::open` then calls `replace_log`, at every try.
   So the step down that protects the tables leads straight to the loss of the WAL. On one machine it costs a needless rebuild of every replica.
 - **Fix:** read segments through `read_saved`.

@@ -8,8 +8,8 @@ The numbered finds are in [the test of the operator's tools](operators-manual.md
 |---|---|---|---|
 | schedules.md | "Each command is safe to repeat." | `schedules trigger greeter/greet s` twice started `s@manual-…915` and `s@manual-…087`. The page does not mention `--trigger-id`. | Each command is safe to repeat, but `trigger` only with `--trigger-id`. Without it, each try starts a run. |
 | schedules.md, history.md | A schedule shows as a run of `.tidewater/schedule`, and the filter `workflow` finds runs "of `SERVICE/NAME`". | `workflows list --workflow .tidewater/schedule` exits with 1, "no workflow is named". So does `.tidewater/change-schedule`. `show` and `kill` take the name. | `--workflow` cannot select these runs. |
-| operating.md | "The exit code is … 2 for a mistake in the command". | Exit 1 for `--since 1H`, `--workflow checkout/checkout/`, `--time-zone +02:00`, and `--dir` on a folder with no cluster. Exit 2 for an unknown flag, and for `drain M1`. | 2 is for a mistake that the command finds itself, such as an unknown flag or machine. A value that the cluster refuses gives 1. |
-| operating.md | `TIDEWATER_LOG`: "`info` (the default)". | Set but empty, as by `TIDEWATER_LOG=$UNSET`, it left a node's log empty after a start. `warning` gives `info`, and `TIDEWATER_LOG_FORMAT=JSON` plain text, both without a word. | Add: an empty value hides the `info` lines, and an unknown value is ignored. |
+| runbook.md | "The exit code is … 2 for a mistake in the command". | Exit 1 for `--since 1H`, `--workflow checkout/checkout/`, `--time-zone +02:00`, and `--dir` on a folder with no cluster. Exit 2 for an unknown flag, and for `drain M1`. | 2 is for a mistake that the command finds itself, such as an unknown flag or machine. A value that the cluster refuses gives 1. |
+| runbook.md | `TIDEWATER_LOG`: "`info` (the default)". | Set but empty, as by `TIDEWATER_LOG=$UNSET`, it left a node's log empty after a start. `warning` gives `info`, and `TIDEWATER_LOG_FORMAT=JSON` plain text, both without a word. | Add: an empty value hides the `info` lines, and an unknown value is ignored. |
 | zones.md | "There `up --leader-zone` also changes the leader zone of a cluster that it resumes." | `up --dir D --leader-zone z1` on a cluster with zones exits with 2, and asks for `--zones`. | There `up --zones N --leader-zone ZONE` also changes … |
 | zones.md, starting.md | With three zones the cluster outlives one, and no two replicas share a rack. | Find 1. | Add: names are compared exactly, so a space after a comma, a carriage return or a capital makes another zone or rack. |
 | backup.md | "begin the list at `began_micros` in the backup's `manifest.json`". | `jq .began_micros manifest.json` gives null. | … at `.backup.began_micros` in … |
@@ -26,7 +26,7 @@ The numbered finds are in [the test of the operator's tools](operators-manual.md
 | security.md | After a machine is lost to an attacker: "replace the secret, delete `cluster.certificates`, …". | Two tokens from `tokens create` still got 200 after the secret was replaced. An attacker with the secret can create such tokens. | Add: then run `tokens list`, and revoke every token, since those outlast the secret. |
 | growing.md | `drain MACHINE`, `undrain MACHINE`, `decommission MACHINE`. | Find 5. | Add: a machine's name must have no space. |
 
-Outside these pages, and by reading only: `docs/http.md` says that a route's task that never yields "holds up that ingress until its node is restarted", and links to a known issue that is gone. `CHANGELOG.md` says that the node restarts after 15 s.
+Outside these pages, and by reading only: `docs/reference/http.md` says that a route's task that never yields "holds up that ingress until its node is restarted", and links to a known issue that is gone. `CHANGELOG.md` says that the node restarts after 15 s.
 
 ## What was read
 

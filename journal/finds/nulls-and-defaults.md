@@ -10,7 +10,7 @@ An independent test of the SDKs' fixes from `f2e257bf` to `ec3d2390`. Finds 1 to
 - **Cases:** `reports/stray_null_stops_step`, `reports/clients_stray_null_stops_step`. [Mended](../bugs/stray-null-stops-step.md).
 
 ## 2. A child's unsent call puts its parent in doubt on a node of the release (wrong)
-- **Promise:** `docs/growing.md`: before `finish-upgrade`, new nodes use only what old ones can read. `docs/workflows.md`: an unsent call puts no parent in doubt.
+- **Promise:** `docs/operating/growing.md`: before `finish-upgrade`, new nodes use only what old ones can read. `docs/coding/workflows.md`: an unsent call puts no parent in doubt.
 - **Trigger:** a Python child with a spare call ends on a new node. A node of `6fd6bd7e` then serves it to a parent that fails.
 - **Got** "In doubt (1): step 0 `shop/quote`".
 - **Cause:** `proxy/mod.rs`, `Proxy::apply`, did not check the runtime version.

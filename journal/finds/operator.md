@@ -6,7 +6,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## new_service_cannot_be_listed (wrong)
 
-- **Promise.** docs/backup.md, "The list": "A workflow or an effect that the backup does not know. If it was deployed since, give `--new-workflows`."
+- **Promise.** docs/operating/backup.md, "The list": "A workflow or an effect that the backup does not know. If it was deployed since, give `--new-workflows`."
 - **Trigger.** A worker adds a service after the backup, and one of its runs charges.
 - **Expected** the list to be taken. **Got** a refusal that asks for `--new-workflows`, which was given. The only restore left is without that list, and the run then charges a second time.
 - **Repeats** 3 times of 3. The control adds the service before the backup, and charges once.
@@ -15,7 +15,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## new_call_takes_listed_key (wrong)
 
-- **Promise.** docs/backup.md, "No charge is sent again": "A step *may be* a listed call if it has that line's identity, or if the line has none", and a step that is not listed "is called".
+- **Promise.** docs/operating/backup.md, "No charge is sent again": "A step *may be* a listed call if it has that line's identity, or if the line has none", and a step that is not listed "is called".
 - **Trigger.** A line has the identity `{"invoice": "march"}`. After the restore the run makes a new idempotent payment of the same sum, whose optional `invoice` is null.
 - **Expected** two payments. **Got** one: the new call went out under March's key, the bank dropped it as a repeat, and the run succeeded with "approved".
 - **Repeats** 3 times of 3. The control's second invoice is `april`, and both are paid.
@@ -24,7 +24,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## whole_log_replays_old_refusals (wrong)
 
-- **Promise.** docs/backup.md, "The list": "With identities, calls from before the backup do no harm, so the external system's whole log will do."
+- **Promise.** docs/operating/backup.md, "The list": "With identities, calls from before the backup do no harm, so the external system's whole log will do."
 - **Trigger.** An idempotent payment is declined before the backup. It is tried again after it, with the same input and a new key, as `flow.retry` also does, and is taken. The list has both tries.
 - **Expected** success, or at least doubt. **Got** a clean failure, "declined", although the customer has paid.
 - **Repeats** 3 times of 3. The control lists only the second try, and succeeds.
@@ -33,7 +33,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## schedule_runs_again_after_restore (wrong)
 
-- **Promise.** docs/schedules.md, "Operating": "After a restore, the times since the backup count as missed." docs/backup.md: a schedule runs again "the times that its rule for missed ones picks".
+- **Promise.** docs/coding/schedules.md, "Operating": "After a restore, the times since the backup count as missed." docs/operating/backup.md: a schedule runs again "the times that its rule for missed ones picks".
 - **Trigger.** A schedule has `--missed skip`, which picks none, so its runs are not listed. The restored cluster is up within a minute of the last of them. (K19 in known.md is the default rule, `latest`. Here the operator has opted out.)
 - **Expected** no second run. **Got** 0 times missed, and four times run and charged twice.
 - **Repeats** 3 times of 3. The control waits 62 s, and all count as missed.
@@ -42,7 +42,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## old_restores_list_is_not_checked (wrong)
 
-- **Promise.** docs/backup.md: "A run that ends without having come to a listed call fails in doubt". CHANGELOG.md, "Restoring": "Runs that the old build has restored stay in doubt."
+- **Promise.** docs/operating/backup.md: "A run that ends without having come to a listed call fails in doubt". CHANGELOG.md, "Restoring": "Runs that the old build has restored stay in doubt."
 - **Trigger.** Release 6f4629af restores Skylark with a full line for a charge. The cluster is upgraded. The checkout is sent again, and its flight has sold out.
 - **Expected** `in_doubt`. **Got** a clean `failed`, `sold_out`, with the card charged.
 - **Repeats** 3 times of 3. In the control this release restores the same backup and list, and gives `in_doubt`.
@@ -51,7 +51,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## unrestored_shard_starts_empty (wrong)
 
-- **Promise.** docs/backup.md, "Restoring": "The new id also says which shards the backup had, and those never start empty. A shard whose machines were not restored waits".
+- **Promise.** docs/operating/backup.md, "Restoring": "The new id also says which shards the backup had, and those never start empty. A shard whose machines were not restored waits".
 - **Trigger.** The services are a worker's. The file has the restore's id, but `up` is run on folders that were not restored, and then `init`. The worker has gained a service since the backup.
 - **Expected** retryable errors. **Got** "The cluster is founded, and serves", a service of the backup that serves from empty shards, and 404 for an order that the backup has.
 - **Repeats** 3 times of 3. The control's worker has no new service, and the order gets 503, though `init` reports success there too.
@@ -60,7 +60,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## second_restore_repeats_codes (wrong)
 
-- **Promise.** docs/backup.md, "Restoring": the new cluster has "its own identity", and "its incarnations start in a fresh range, so run ids, and booking codes made from them, are not given out again".
+- **Promise.** docs/operating/backup.md, "Restoring": the new cluster has "its own identity", and "its incarnations start in a fresh range, so run ids, and booking codes made from them, are not given out again".
 - **Trigger.** One backup is restored more than once with one cluster file and the same lists, as when the restored cluster is lost too. It is rare: about one chance in a thousand for each home and each pair of restores.
 - **Expected** different codes. **Got** the same cluster id every time, and one booking code for two different checkouts. Idempotency keys are made from run ids too.
 - **Repeats** 3 times of 3, with 48 homes and up to 24 restores. The control changes the file's `id` each time.
@@ -69,7 +69,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## whole_log_fails_successor (wrong)
 
-- **Promise.** docs/backup.md, "The list": "With identities, calls from before the backup do no harm".
+- **Promise.** docs/operating/backup.md, "The list": "With identities, calls from before the backup do no harm".
 - **Trigger.** A run charges, the backup is made, and the run then uses `continue_as` for the first time. The list has that charge.
 - **Expected** success. **Got** a failure in doubt, "not asked about since", with nothing amiss. Under load it also hit 8 of 432 runs whose list began only when `backup` was started.
 - **Repeats** 3 times of 3. The control leaves the earlier call out.
@@ -78,7 +78,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## backup_hangs_on_frozen_node (hang)
 
-- **Promise.** docs/backup.md, "Making a backup": "Run it on any of the cluster's machines, while the cluster serves."
+- **Promise.** docs/operating/backup.md, "Making a backup": "Run it on any of the cluster's machines, while the cluster serves."
 - **Trigger.** The node that the command tries first is frozen: the machine's own, or node-0 on one host. The other two lead every shard and serve.
 - **Expected** a backup of 20 shards and 4 KB. **Got** none in 150 s. One run was left for 15 minutes, and began again four times, each time at the same shard. Each try holds every shard, and it would make 100.
 - **Repeats** 3 times of 3. The control freezes the last node, and takes a second.
@@ -96,7 +96,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## empty_backup_cuts_retention (promise)
 
-- **Promise.** docs/starting.md, "On several machines": "the retention stays as it last was, after a restore too". docs/workflows.md, "Retention": "at least seven days".
+- **Promise.** docs/operating/starting.md, "On several machines": "the retention stays as it last was, after a restore too". docs/coding/workflows.md, "Retention": "at least seven days".
 - **Trigger.** A `tidewater` cluster is backed up before its first worker has connected, and that backup is restored.
 - **Expected** 168 hours. **Got** 1 hour, with no warning, and every later `up` inherits it. An id that is sent again after that runs again. The script reads the leaders' own figure, and does not wait for the hour.
 - **Repeats** 3 times of 3. The control connects a worker first.
@@ -105,7 +105,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## listed_run_cannot_retry_forever (promise)
 
-- **Promise.** docs/workflows.md: "`Retry::forever()` has no last attempt, and a step's refusals never fill the journal."
+- **Promise.** docs/coding/workflows.md: "`Retry::forever()` has no last attempt, and a step's refusals never fill the journal."
 - **Trigger.** A run has a line on a restore's list, and has used it up. It then retries a plain handler without end. The script pauses 1 ms between tries; the default pauses would take days.
 - **Expected** the run to wait for stock. **Got** a failure, "a journal may have 10000 lines", after its charge.
 - **Repeats** 3 times of 3. The control's id is not listed, and it ships after 140 s of tries.
@@ -114,7 +114,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## deploy_check_misses_workers_runs (promise)
 
-- **Promise.** docs/workflows.md, "Sleeping runs": "run `workflows list --state paused` after a deploy. That search replays every sleeping run". docs/history.md says the same. docs/workers.md says that such a run pauses only when it wakes, but not that the search is blind to it.
+- **Promise.** docs/coding/workflows.md, "Sleeping runs": "run `workflows list --state paused` after a deploy. That search replays every sleeping run". docs/operating/history.md says the same. docs/operating/workers.md says that such a run pauses only when it wakes, but not that the search is blind to it.
 - **Trigger.** Runs of a worker's workflow sleep, and a build that does not fit them is deployed.
 - **Expected** those runs. **Got** "No run was found" and exit 0, with 10 sleepers or 1,500, and even with no worker connected. All 10 paused when they woke.
 - **Repeats** 3 times of 3. The control wakes them first, and the search finds all.
@@ -123,7 +123,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## repeated_restart_stops_two (promise)
 
-- **Promise.** docs/growing.md: `restart --rolling` "restarts one machine after another", and "a command can be interrupted and run again". docs/starting.md, "Load balancers": it "fails no request".
+- **Promise.** docs/operating/growing.md: `restart --rolling` "restarts one machine after another", and "a command can be interrupted and run again". docs/operating/starting.md, "Load balancers": it "fails no request".
 - **Trigger.** The command is interrupted while m1 gives its 5 s of notice, the default off loopback, and is run again. A slow outside call makes that window longer.
 - **Expected** one machine at a time. **Got** m0 and m1 stopping together, and a 503 after 5 s for each of 12 clients. In some runs every shard lost its leader. No rollback was seen.
 - **Repeats** 3 times of 3. The control runs the command once, and no request fails.
@@ -132,7 +132,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## commands_believe_cut_off_node (promise)
 
-- **Promise.** docs/backup.md, "Making a backup": it exits with 3 if "some shard has no leader". docs/growing.md: a command "exits with 3 if nothing moves forward", and "names any node that is unhealthy".
+- **Promise.** docs/operating/backup.md, "Making a backup": it exits with 3 if "some shard has no leader". docs/operating/growing.md: a command "exits with 3 if nothing moves forward", and "names any node that is unhealthy".
 - **Trigger.** The node that the commands try first cannot reach its peers. The commands reach all four ingresses, and the other three serve.
 - **Expected** a backup, and a drain of that machine. **Got** no backup, for "greeter/0 has no leader". `drain m0` moved every replica, reported "0 of 5", named the three healthy nodes as unwell, and exited with 3. `status` blames the same three.
 - **Repeats** 3 times of 3. The control cuts the last node off, and both succeed.
@@ -141,7 +141,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## undrain_after_grow_does_nothing (promise)
 
-- **Promise.** docs/growing.md: `undrain` "lets a drained machine hold replicas again, unless a `[[growth]]` section names it in `without`".
+- **Promise.** docs/operating/growing.md: `undrain` "lets a drained machine hold replicas again, unless a `[[growth]]` section names it in `without`".
 - **Trigger.** On one host, where there is no such section: `drain m3`, `grow --shards 5`, `undrain m3`.
 - **Expected** replicas on m3. **Got** exit 0, "11 of 11", and none. `grow --machines 4` also succeeds and changes nothing.
 - **Repeats** 3 times of 3. The control does not grow, and m3 gets its six back.
@@ -150,7 +150,7 @@ Against commit 6fd6bd7e, worst first. Each script runs the unchanged programs in
 
 ## damaged_base_fails_backup (promise)
 
-- **Promise.** docs/backup.md, "Only what is new", of the base's files: "If one is missing or damaged, it warns, and takes those rows from the cluster."
+- **Promise.** docs/operating/backup.md, "Only what is new", of the base's files: "If one is missing or damaged, it warns, and takes those rows from the cluster."
 - **Trigger.** One bit of the base's `manifest.json` is wrong.
 - **Expected** a warning and a whole backup. **Got** exit 1, no backup, and advice to "restore from another copy". A nightly job that builds on its newest backup would fail every night.
 - **Repeats** 3 times of 3. The control damages a shard's file, and succeeds.

@@ -6,7 +6,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 1. A stray space or carriage return makes one zone or rack into two
 
 - **Kind:** promise.
-- **Promise:** `docs/zones.md`: "With three zones, the cluster goes on when one is lost", and the commands warn if it cannot. `docs/starting.md`: no two replicas of a shard share a rack.
+- **Promise:** `docs/operating/zones.md`: "With three zones, the cluster goes on when one is lost", and the commands warn if it cannot. `docs/operating/starting.md`: no two replicas of a shard share a rack.
 - **Trigger:** `init-cluster "east/A, east/B, west/C, west/D, north/E, north/F"`, with a space after each comma. The file gets the zones `east`, ` east`, ` west` and ` north`. No command warns, and `status` is all `ok`.
   When `east` is lost, 6 of 12 shards have no leader. Work that was acknowledged on those two machines alone is in one zone.
   With `--crlf`, the list of `HOST@RACK` comes from a file with Windows line ends whose last line has none. That gives the racks `east\r` and `east`, with the same result. A byte order mark before the first zone is accepted too.
@@ -18,7 +18,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 2. `restore:unmatched` misses the charges of ids that were running at a split
 
 - **Kind:** wrong.
-- **Promise:** `docs/backup.md`: "`workflows list --label restore:unmatched` shows each listed id that no run has had since". The operator refunds by that list.
+- **Promise:** `docs/operating/backup.md`: "`workflows list --label restore:unmatched` shows each listed id that no run has had since". The operator refunds by that list.
 - **Trigger:** runs are in memory while their shard splits, and later end and expire. After a backup their ids are used again, as an account's id is each month, and are charged. The cluster is restored with all 16 calls listed. The listing names 5, so 11 customers get no refund.
 - **Cause:** `would_start_here` in `crates/protocol/src/shard/workflows/search.rs`. Such an id stays delegated to the parent for good. The child hides its mark because the id is delegated, and the parent hides its own because the slot has an heir.
 - It showed in 3 runs of 3. The case takes about 90 s on a quiet machine, since it must outlast the shortest retention on a fast clock.
@@ -27,7 +27,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 3. `--label restore:unmatched --id ID` finds nothing
 
 - **Kind:** wrong.
-- **Promise:** the same, with `docs/history.md`'s filter `id`.
+- **Promise:** the same, with `docs/operating/history.md`'s filter `id`.
 - **Trigger:** after a restore, the label alone lists `ada` with its charge. With `--id ada` added, the answer is "No run was found", which says that no refund is owed. `--since` hides every such id too, since a mark has no time.
 - **Cause:** `with_id` in the same file returns nothing for `Stored::Nothing`, even if that has a restore's terms.
 - It showed in 3 runs of 3.
@@ -36,7 +36,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 4. A restored cluster's file, written as the manual says, stops an emptied machine
 
 - **Kind:** hang.
-- **Promise:** `docs/starting.md`: "A machine that comes back with an empty `DIR` needs no `init`. Its `up` fetches the layout". `docs/backup.md` says that "`[shards]` gives the number that each service *began* with".
+- **Promise:** `docs/operating/starting.md`: "A machine that comes back with an empty `DIR` needs no `init`. Its `up` fetches the layout". `docs/operating/backup.md` says that "`[shards]` gives the number that each service *began* with".
 - **Trigger:** a cluster of workers is restored with its services in `[shards]`. `restore`, `up` and `init` accept that file. When a machine later loses its folder, its `up` exits with 1: "this program has no services of its own". Removing the lines lets it start.
 - **Cause:** `ClusterFile::services` in `crates/tidewater/src/cluster/file/draft.rs` refuses a name that the build lacks, and a draft is made before any peer is asked. `proposal_for_draft` passes over such names, but only in `[[growth]]`.
 - It showed in 3 runs of 3.
@@ -45,7 +45,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 5. A machine with a space in its name cannot be drained or decommissioned
 
 - **Kind:** hang.
-- **Promise:** `docs/growing.md`: `drain`, `undrain` and `decommission` take any machine. `docs/security.md` lists the names that are refused, and this is none of them.
+- **Promise:** `docs/operating/growing.md`: `drain`, `undrain` and `decommission` take any machine. `docs/operating/security.md` lists the names that are refused, and this is none of them.
 - **Trigger:** the cluster file has `name = "db 3"`. The machine serves, and `restart --machine` works. The three commands exit with 4, and say "no ingress gave an answer … invalid uri character".
 - **Cause:** `crates/tidewater/src/operator/reshape/drain.rs` puts the name into the path without encoding it. By reading, `#`, `?` and `%` fail too.
 - It showed in 3 runs of 3.
@@ -54,7 +54,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 6. A restore that refuses the secret leaves all its data behind
 
 - **Kind:** promise.
-- **Promise:** `docs/backup.md`: "The whole backup is checked and decoded before anything is written … A refusal changes nothing."
+- **Promise:** `docs/operating/backup.md`: "The whole backup is checked and decoded before anything is written … A refusal changes nothing."
 - **Trigger:** `restore --config` on a machine whose copy of the secret has mode 644. It writes the whole store into `.nodes.draft`, and only then refuses. It can be run again, at the cost of a second full restore.
 - **Cause:** `RestoreArgs::run` in `crates/tidewater/src/operator/backup/restore.rs` reads the secret after `fill_node`, and not in `rehearse`.
 - It showed in 3 runs of 3.
@@ -63,7 +63,7 @@ None lost data or repeated a call. The scripts of finds 1, 2 and 7 are heavy or 
 ## 7. A shorter retention frees nothing for an eighth of the old one
 
 - **Kind:** promise.
-- **Promise:** `docs/starting.md`, on a full disk: "Add space, or shorten the retention." The same page says only that all replicas must have started with it.
+- **Promise:** `docs/operating/starting.md`, on a full disk: "Add space, or shorten the retention." The same page says only that all replicas must have started with it.
 - **Trigger:** a cluster that is older than its retention is restarted with a shorter one. Runs that are far past the new retention stay until the next pass. With the default of a week that is up to 21 hours, during which a full disk goes on refusing new workflows. The case shows the delay, and does not fill a disk.
 - **Cause:** `find_expired` in `crates/protocol/src/shard/workflows/retention.rs` sets the logged `Aging::next_pass` by the retention of that moment. `expire_endings` does not bring it forward when `agreed_change` shortens the retention.
 - It showed in 2 runs of 2. The control of its final form was not run to its end, for lack of time. That control lets the time pass, and so is weaker than one without the trigger. In a separate run from 8 hours to 1, a run of about 4 hours ago stayed for about another hour of the shard's time.

@@ -9,7 +9,7 @@ Each find showed in both of two runs, and its control passed. All four are mende
 
 A run sends 100 mails at once, and retries each without end, under a rate of a million a day. The service refuses for a few seconds. After 1,100 refusals the run makes no further try for a day, though it has used a thousandth of the rate.
 
-- Promise: `docs/workflows.md`, a retry's pauses, and `docs/limits.md`, by which work waits only for a permit that is not free.
+- Promise: `docs/coding/workflows.md`, a retry's pauses, and `docs/coding/rate-limits.md`, by which work waits only for a permit that is not free.
 - Cause: `take_provisional_refusal` put tries a whole period apart once the run had had 1,000 refusals, counted over all its steps and its whole life.
 - Fix: those tries are a minute apart again, or the period divided by the rate. That brings back a narrower form of [the old bug](../bugs/tries-in-place-share-a-permit.md#what-is-left).
 
@@ -19,7 +19,7 @@ A run sends 100 mails at once, and retries each without end, under a rate of a m
 
 A run uploads 17 pages of 900 kB under a daily rate. One is refused 60 times. The run fails at its fifteenth page, for having sent 64 MiB.
 
-- Promise: `docs/workflows.md`, "a step's refusals never fill the journal".
+- Promise: `docs/coding/workflows.md`, "a step's refusals never fill the journal".
 - Cause: `Execution::journal_try` gave each try a permit of its own until seven eighths of the run's bytes were used, though no other run waited. By the code, it did the same with lines before `finish-upgrade`.
 - Fix: such tries may take 1 MiB, and none is made before `finish-upgrade`.
 
@@ -29,7 +29,7 @@ A run uploads 17 pages of 900 kB under a daily rate. One is refused 60 times. Th
 
 A child spawns a notice through `accounted_for`. Its parent later undoes a loser and names that child, so a clean refusal above it becomes a failure in doubt.
 
-- Promise: `docs/workflows.md`, which gives `accounted_for` as the way to keep a spawn off the lists.
+- Promise: `docs/coding/workflows.md`, which gives `accounted_for` as the way to keep a spawn off the lists.
 - Cause: `Exchange::standing_marks` told of every spawn that was not joined.
 - Fix: it leaves out those that the code accounts for.
 
@@ -39,7 +39,7 @@ A child spawns a notice through `accounted_for`. Its parent later undoes a loser
 
 A run makes 9,900 steps at once. It fails for having 10,000 chains if they have a limit, which they never reach.
 
-- Promise: `docs/limits.md`, a deploy may add a limit.
+- Promise: `docs/coding/rate-limits.md`, a deploy may add a limit.
 - Cause: `excuse_overhead_if_long` waited for 1,000 lines, and the hundredth permit came before those.
 - Fix: 1,000 chains are enough too.
 

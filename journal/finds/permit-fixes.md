@@ -10,7 +10,7 @@ A chain has two limited steps, a quote and a charge, and the charge's rate is us
 stays queued for the whole period (20 s here, a day for a daily rate), **then charges and ends `succeeded`**. With a timeout of 2 s it also stays,
 charges 18 s after the code gave up, and only then fails, in doubt. On 6fd6bd7e it ends at once, cleanly, with no charge.
 
-- Promise: `docs/limits.md`, then and now: a waiting run "can be cancelled, and `flow.timeout` gives up its place in the queue".
+- Promise: `docs/coding/rate-limits.md`, then and now: a waiting run "can be cancelled, and `flow.timeout` gives up its place in the queue".
 - Cause: `relay.rs` gives a later part's ticket to the run's books (`User::Part`), and nothing withdraws it. That is on purpose
   (`journal/bugs/permit-follows-chain.md`; "a chain under way runs to its end"), but the page's promise has no exception, and released programs rely on it.
   Under overload such a queue never sheds its timed-out work.
@@ -22,7 +22,7 @@ charges 18 s after the code gave up, and only then fails, in doubt. On 6fd6bd7e 
 40 chains each fetch 500 KB (a limited step) and hand it to a store. The run fails in doubt after 34: "a journal may have 10000 lines and 16 MiB".
 With `--lines`, 400 chains of ten limited steps with tiny values fail too.
 
-- Promise: `docs/size-limits.md`: what one step of a chain hands the next counts toward 64 MiB of input. `docs/limits.md`: a deploy may add a limit.
+- Promise: `docs/reference/size-limits.md`: what one step of a chain hands the next counts toward 64 MiB of input. `docs/coding/rate-limits.md`: a deploy may add a limit.
 - Cause: each part's result now comes home and is journaled (`Flow::relay`, `add_result`), so it counts toward the journal's 16 MiB. Each limited step
   takes three lines, where a whole chain of one limited handler took three. Neither page nor the changelog says so.
 
@@ -53,7 +53,7 @@ After `Unavailable`, a plain repeat is cut short by the caller's own timeout. Th
 A step has a rate of 10,000 a day, and one use. A run with two large results (so "long") retries it without end, a second apart. After **one** refusal
 no further try came while the script watched; by the code it comes in 24 hours.
 
-- Promise: released programs keep working, and work waits only over its limit. The new line in `docs/limits.md` does say "tries a period apart".
+- Promise: released programs keep working, and work waits only over its limit. The new line in `docs/coding/rate-limits.md` does say "tries a period apart".
 - Cause: `take_provisional_refusal` now pauses for `period_of_rate`, with no cap and whatever the count. Only another run's wait ends that, and with 9,999 permits free none waits.
   A long period could instead make the refusal final, so that the next try takes its own permit.
 
@@ -63,7 +63,7 @@ no further try came while the script watched; by the code it comes in 24 hours.
 
 Three runs retry a step without end through 25 s of refusals, under a concurrency of two. One fails with a full journal. The script first fills 9,950 lines, to save time.
 
-- Promise: P102, still in `docs/workflows.md`: "a step's refusals never fill the journal". `docs/limits.md` and the bug's page admit the added lines, so the pages disagree.
+- Promise: P102, still in `docs/coding/workflows.md`: "a step's refusals never fill the journal". `docs/coding/rate-limits.md` and the bug's page admit the added lines, so the pages disagree.
 - Cause: `stop_limited_retries_in_place` makes each holder's refusal final while any run waits, so retrying runs take turns to journal tries.
 
 ## What held

@@ -63,7 +63,7 @@ A bare `.py` file is in `sdks/python/src/tidewater`, and a bare `.ts` file in `s
 - `workers`: `filled-default-doubles-journal	promise	filled-default-doubles-journal.py	15`
 
 ## 8. A worker's fraction stops a linked step that takes an `f32` (hang)
-- **Promise:** released programs keep working. The release's `docs/values.md` demands only the digits of integers. The new page has the wait, and the changelog has no step for it.
+- **Promise:** released programs keep working. The release's `docs/coding/values.md` demands only the digits of integers. The new page has the wait, and the changelog has no step for it.
 - **Trigger:** a Python workflow sends `1 / 3` to a linked step that takes an `f32`. With `--short` it sends 0.25, and succeeds.
 - **Got** a paused run: "waits for another build, since … the number 0.3333333333333333 would be rounded". No type was ever widened.
 - **Cause:** `application/sent_values.rs`, `decode_sent`, takes every input of linked code for one that a Rust build has written. `value::Error::for_input` spares clusters with workers only for integers.

@@ -8,7 +8,7 @@ A bare `.py` file is in `sdks/python/src/tidewater`, and a bare `.ts` file in `s
 The fixes are on the bugs' pages: [1](../bugs/then-undoes-handled-chain.md), [2, 5 and 6](../bugs/unset-nulls-break-programs.md), [3 and 7](../bugs/time-default-is-refused.md), [4](../bugs/handled-group-breaks-timeout.md) and [8](../bugs/failure-dataclass-inherits-defaults.md).
 
 ## 1. `.then(…).catch(…)` on a chain that fails part-way refunds its charge, and the run succeeds in silence (loss)
-- **Promise:** `CHANGELOG.md`: "Only a step whose result the code can no longer read is undone". `docs/workflows.md`: a run that returns `Ok` runs only the undos of its races' losers.
+- **Promise:** `CHANGELOG.md`: "Only a step whose result the code can no longer read is undone". `docs/coding/workflows.md`: a run that returns `Ok` runs only the undos of its races' losers.
 - **Trigger:** `await flow.chain(x).step(charge, { undo: refund }).step(mail).then(f).catch(g)`. The mail is refused, `g` handles that, and the run succeeds. A `try` around `await chain.then(f)` does the same.
 - **Got** `succeeded`, no `leftovers`, and a refund at the bank. That goes for runs that had handled the failure before the upgrade, and for new ones (`--fresh`). The release's SDK keeps the charge.
 - **Cause:** `task.ts`, `Task.then`. With no handler for a failure, the reader's access is only `exposed`. But the derived promise is entered in `sources` only if there is no handler for a *success*. So the later `catch` or `await` takes nothing, and `Run.end` sends `drop`.
@@ -25,7 +25,7 @@ The fixes are on the bugs' pages: [1](../bugs/then-undoes-handled-chain.md), [2,
 - **Cases:** `unset_union_member_changes`, `unset_union_member_fails`.
 
 ## 3. A TypeScript effect with a default from the clock is no longer called, so a refund is not made (promise)
-- **Promise:** runs in flight go on. The release's `docs/values.md` allows "a default such as the time".
+- **Promise:** runs in flight go on. The release's `docs/coding/values.md` allows "a default such as the time".
 - **Trigger:** an undo's schema has `requestedAt: z.number().default(() => Date.now())`. The run charges before the upgrade, and is cancelled after it.
 - **Got** `failed` in doubt, with "Undos that failed", and no call of the refund. The run has ended, so no deploy can make it. The undo's input is its chain's, which was journaled before the upgrade, so no sender can fill the field either.
 - **Cause:** `calls.ts`, `attempt`, answers `not-called` when `readStable` refuses. The new README has this rule, and the changelog does not. By reading, `_calls.py` does the same for an undo with a type of its own, and a `resolve` on such an input waits for ever.
@@ -57,7 +57,7 @@ The fixes are on the bugs' pages: [1](../bugs/then-undoes-handled-chain.md), [2,
 - **Cases:** `set_order_pauses_upgrade`.
 
 ## 7. HTTP clients get 400 for a field with a default from the clock, which they could leave out before (promise)
-- **Promise:** programs keep working, apart from the changelog's steps. The release's `docs/values.md` allows such a default.
+- **Promise:** programs keep working, apart from the changelog's steps. The release's `docs/coding/values.md` allows such a default.
 - **Trigger:** an input and a signal have `at: datetime = Field(default_factory=…now…)`, and a plain HTTP client leaves it out.
 - **Got** 400, "`/at` is missing", for new starts and for the signal that a run in flight awaits. A repeat of an earlier start still joins.
 - **Cause:** `_models.py`, `_Schemas.field_is_required`, and by reading `_values.py` and `schema.ts`, `requireUnstable`. It is meant, and is in the new READMEs, but the changelog has no row for it. Workflows now journal such defaults, so the ingress may not need to demand them.
@@ -82,7 +82,7 @@ The fixes are on the bugs' pages: [1](../bugs/then-undoes-handled-chain.md), [2,
 ## Leads
 - Against a scripted node: `flow.call(step, { undo }).catch(log)` that nothing awaits was named by the release, and is now undone in silence. The release's README allows that. The changelog has a row for Python's `done()`, but none for this.
   The same goes for a half-done chain that failed inside a `Promise.any`.
-- Seen in Rust: a child now waits for any loser's undo, so a fallback after a timeout starts only when the slow step is back. `docs/workflows.md` says so, and the changelog's table does not.
+- Seen in Rust: a child now waits for any loser's undo, so a fallback after a timeout starts only when the slow step is back. `docs/coding/workflows.md` says so, and the changelog's table does not.
 - The codec alone: a `StrEnum` member in a model's `dict[str, Any]`, or under `Status | str`, is now refused. The changelog's row covers it, but its advice is only about time zones.
 - Read only: a required field of `z.date().default(() => new Date())` can be filled by no JSON, so such a workflow may be impossible to start.
 - Read only: linked Rust that reads a Python worker's long fraction as an `f32` now waits.

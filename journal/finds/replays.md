@@ -8,7 +8,7 @@ An independent test of [the time limit for each activation](../bugs/replay-outla
 | [Hundreds of short replays at once block or end a Python or TypeScript worker](../bugs/replays-end-workers.md) | crash | 4 of 4 | mended |
 | [After two deaths of workers, a long replay keeps all other work from the next](../bugs/lone-replay-holds-up-worker.md) | hang | 6 of 6 | mended |
 
-All three break the promise of `docs/size-limits.md` that a long replay holds up only its own run.
+All three break the promise of `docs/reference/size-limits.md` that a long replay holds up only its own run.
 
 ## What held
 

@@ -18,13 +18,13 @@ A bare `.py` file is in `sdks/python/src/tidewater`, and a bare `.ts` file in `s
 - **Fix:** hand a loser's reaction to the branch that awaits what it derives, and ask the patch in `#serve`.
 
 ### 3. unset_null_is_left_out (wrong; new): `python/unset_null_is_left_out.py`
-- **Promise:** `docs/workers.md`, Deploying: "Nothing fails"; programs that worked go on working.
+- **Promise:** `docs/operating/workers.md`, Deploying: "Nothing fails"; programs that worked go on working.
 - **Trigger:** a workflow sends a model with `coupon: str | None = None`, left at its default, to another service whose own model has `coupon: str | None`. Only the SDK is upgraded.
 - **Got** each such run failed for good: "coupon: Field required". 6fd6bd7e sent `null`. Zod's `.nullable()` and an untyped `input["coupon"]` should break alike (not run).
 - **Cause:** `_models.py`, `_tidy`, changes the JSON on the wire, and only dataclasses read a missing nullable field as null. **Fix:** keep writing the nulls, or have every reader fill them in.
 
 ### 4. old_value_lacks_default, also `--signal` and `--schedule` (hang; new): `python/old_value_lacks_default.py`
-- **Promise:** `docs/values.md`: stored rows and journals are read by the next build, and adding a field needs only a default.
+- **Promise:** `docs/coding/values.md`: stored rows and journals are read by the next build, and adding a field needs only a default.
 - **Trigger:** under 6fd6bd7e a row's type gained `touched_at: float = field(default_factory=time.time)`, which worked. With `--signal`, 6fd6bd7e's manifest let in a signal without such a field, which is acknowledged and still unread. Only the SDK is upgraded.
 - **Got** each step on an older row, and the signal's run, paused until the application's type is changed. With `--schedule`, a stored schedule whose input lacks the field now has its runs fail as defects. The new README says that the *sender* must fill the field, but these values are stored, and have no sender any more.
 - **Cause:** `_round_trip.py`, `is_checked`, spares only what a replay reads. A handler's read is not replayed, so rows need no such check. `schema.ts`, `checkDefaults`, reads the same (not run).

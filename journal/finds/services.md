@@ -1,7 +1,7 @@
 # Services in Python and TypeScript: finds at 40b120d8
 
 Each script runs three real nodes and worker processes. Unless a find says otherwise, **it showed in 3 runs of 3, its control passed 2 of 2, and 6fd6bd7e has it too** (one run).
-None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is in `sdks/python/src/tidewater`, and quotations are from `docs/workflows.md` unless another page is named.
+None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is in `sdks/python/src/tidewater`, and quotations are from `docs/coding/workflows.md` unless another page is named.
 
 ## Lost data
 
@@ -25,15 +25,15 @@ None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is i
 - **Cause:** `cancel()` sends its `drop` a turn after the new command, and `Proxy::give_up_losers_first` moves only chains' drops ahead. A failed `gather` does not drop an open child at all, since `_run.py`, `_revoke`, drops only commands that have claims, and `_claims_of` gives a child none.
 
 ### 4. `continue_as` hands a workflow to the other build, which fails it for good (loss): `python/successor_fails_on_other_build.py`
-- **Promise:** `docs/workers.md`, Deploying: "Nothing fails", and "A run stays with the build that last ran its workflow's code while a worker of that build is connected". "A run whose code does not fit its journal is **paused**". "Clients and parents see one workflow".
+- **Promise:** `docs/operating/workers.md`, Deploying: "Nothing fails", and "A run stays with the build that last ran its workflow's code while a worker of that build is connected". "A run whose code does not fit its journal is **paused**". "Clients and parents see one workflow".
 - **Trigger:** two builds run. The newer has widened an account's balance from `int` to `float`, and continues with 200.25.
 - **Got** 11 of 12 accounts `failed`, not in doubt, with "cannot read the input". Their acknowledged deposits are gone from every view and output, and the ids stay taken. A worker that fits was connected throughout. The same loop without `continue_as` loses none.
 - **Cause:** a successor's `History::new` has no `build`, so any worker gets it. `_flow.py`, `_main`, then treats its state as a client's bad input, and sends `fail`. `flow.ts` reads the same (not run).
-  `docs/values.md` does ask that every node have a new variant before any writes it. But a row, a result or a signal with such a value only waits, and here the workflow's whole state is lost.
+  `docs/coding/values.md` does ask that every node have a new variant before any writes it. But a row, a result or a signal with such a value only waits, and here the workflow's whole state is lost.
 - **Fix:** hand the build on, and have a successor that cannot read its input answer `unfit`.
 
 ### 5. Acknowledged signals end a workflow that continues after every signal (loss): `python/backlog_ends_endless_run.py`
-- **Promise:** `docs/workers.md`, Faults: with no worker, workflows "wait". `docs/size-limits.md` allows 1,000 unread signals "of 64 KiB each; then signals get 503", and advises `continue_as` "in time".
+- **Promise:** `docs/operating/workers.md`, Faults: with no worker, workflows "wait". `docs/reference/size-limits.md` allows 1,000 unread signals "of 64 KiB each; then signals get 503", and advises `continue_as` "in time".
 - **Trigger:** the workers are away for a few seconds, while 335 signals of 50 KB are acknowledged as `durable`.
 - **Got** the workflow `failed` over its journal's limit once a worker returned. No signal was stored, 334 are listed as unread, and the first is not even listed. With a worker that stays, 600 are stored.
 - With `--burst`, twenty senders do the same with no outage. That depends on their speed: it showed 3 times of 3 here and not in one run of 6fd6bd7e, so it has no line in `cases.tsv`.
@@ -41,7 +41,7 @@ None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is i
 - **Fix:** answer 503 once unread signals take some part of the journal, such as a quarter.
 
 ### 6. An older worker erases a confirmed `None`, which comes back as the field's default (loss): `python/null_comes_back_as_default.py`
-- **Promise:** `CHANGELOG.md`: "A value comes back as it was written, is refused, or waits for a build that keeps it." `docs/values.md`: a new field needs only a default.
+- **Promise:** `CHANGELOG.md`: "A value comes back as it was written, is refused, or waits for a build that keeps it." `docs/coding/values.md`: a new field needs only a default.
 - **Trigger:** a row gains `monthly_fee: int | None = 5`. A run sets it to `None`, and a query confirms that. An older worker then adds to the row's balance.
 - **Got** `monthly_fee=5`, in silence. With 0 in place of `None`, the older worker waits.
 - **Cause:** by design a null is not "filled", so `_values.py`, `record`, drops it. That is safe only if the default is null too, which nothing checks and neither SDK's page says. `_models.py` and `schema.ts` read the same (not run).
@@ -50,7 +50,7 @@ None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is i
 ## Wrong answers
 
 ### 7. A schema's default is shared by all keys, so one customer's data is stored in another's row (wrong): `workers/default-is-shared.py`
-- **Promise:** `docs/worker-protocol.md`, Values: "A value is copied when it is written and read. Changing it afterwards changes nothing." "A handler sees only the rows of the key that its step was sent to".
+- **Promise:** `docs/reference/worker-protocol.md`, Values: "A value is copied when it is written and read. Changing it afterwards changes nothing." "A handler sees only the rows of the key that its step was sent to".
 - **Trigger:** a deploy adds `wallet: z.object({ cards: z.array(…) }).default({ cards: [] })`. A handler gets the row, pushes a card, and sets it.
 - **Got** Bob's stored row with Ada's card and his own, also under a new worker. A default that is a function does right.
 - **Cause:** `sdks/typescript/src/state.ts`, `get`, copies *before* the schema runs, and Zod copies only a default's top level. Inputs, results and signals go through the same `read` (not run). **Fix:** also copy what the schema gives.
@@ -63,7 +63,7 @@ None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is i
 - **Cause:** `_flow.py`, `_written`, raises a defect that the node never saw, and `Exchange::is_stopped_by` (`A/standing.rs`) takes it for the code's own choice. TypeScript does the same for a `Date`, in 6fd6bd7e too: `workers/sdk-failure-hides-charge.py --value`. **Fix:** count every failure of kind `defect` as a stop.
 
 ### 9. A workflow that charged before `continue_as` is cancelled cleanly (wrong): the same script with `--continued`
-- **Promise:** `docs/stopping.md`: "If an effect or a child has succeeded and has no undo, the run ends as `cancelled` and in doubt". "Clients and parents see one workflow", and what may still stand "is named by the last run's result".
+- **Promise:** `docs/coding/stopping.md`: "If an effect or a child has succeeded and has no undo, the run ends as `cancelled` and in doubt". "Clients and parents see one workflow", and what may still stand "is named by the last run's result".
 - **Trigger:** a workflow charges, continues, waits, and is cancelled.
 - **Got** `cancelled`, with no reason and `in_doubt` false. Without `continue_as` it is in doubt, and names the charge.
 - **Cause:** `A/leftovers.rs`, `lists_for_successor`, makes its lists as for a success, so "Done, with no undo" is never handed on. **Fix:** hand on a count of the effects and children that stand, and show it if the last run is stopped.

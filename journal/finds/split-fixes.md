@@ -3,7 +3,7 @@
 ## A split fails runs in doubt for idempotent calls that were never made
 
 - **Kind:** wrong. **A regression** of `f67bf5f7`: before it the split waited, and every run succeeded.
-- **Promise:** P57 and P290 (a paused run loses nothing, and goes on when a worker fits), P67, P129 (a kill's reason is true), and `docs/outside-calls.md`: a step that passes its deadline uncalled gets a retryable failure.
+- **Promise:** P57 and P290 (a paused run loses nothing, and goes on when a worker fits), P67, P129 (a kill's reason is true), and `docs/coding/outside-calls.md`: a step that passes its deadline uncalled gets a retryable failure.
 - **Trigger:** no fault. Idempotent calls have their intents logged and no worker has taken them, here because the input has a field that the bank's worker does not know yet. `grow` splits their shard.
   Those on the moving slots then fail for good with "`bank/pay` got no clear answer in 1 attempts, and gave up; the outside may have acted", so the run's `retry` does not try again. Those on the staying slots succeed after the deploy.
   With no deadline, a kill says "In doubt, and may still happen", where without the split it says "Did not happen".
@@ -14,7 +14,7 @@
 ## After a restore, a sleeping parent that a split had moved never hears of its child's end
 
 - **Kind:** hang. Not a regression: the programs before these fixes and `6fd6bd7e` have it too.
-- **Promise:** P63 (an acknowledged workflow ends), P120 (a parent hears within 45 s), P244, and `docs/backup.md` ("one that was running goes on").
+- **Promise:** P63 (an acknowledged workflow ends), P120 (a parent hears within 45 s), P244, and `docs/operating/backup.md` ("one that was running goes on").
 - **Trigger:** a parent sleeps on a child, and a split moves it. The split may have ended long before the backup. The restore lists the parent's id, as it must if the parent has called since.
   The child then ends, and the parent stays `sleeping`, waiting for it.
 - **Cause (from reading):** `Restoration::list` (`backup/restore.rs`) also puts a mark for the id on each former owner, under the anchor slot. `ChildEnded` goes to the home that the parent began on.
@@ -24,7 +24,7 @@
 ## One listing makes machines with right clocks misdate their runs by a minute
 
 - **Kind:** wrong (times and searches only). **A regression** of `dfc6dad5`; `6fd6bd7e` does not have it.
-- **Promise:** P70 (wrong clocks shift only timers, schedules and rates), and `docs/history.md` (times are by the clock of the home's leader; only a difference of up to a minute moves them).
+- **Promise:** P70 (wrong clocks shift only timers, schedules and rates), and `docs/operating/history.md` (times are by the clock of the home's leader; only a difference of up to a minute moves them).
 - **Trigger:** a run ends on a machine whose clock is 70 s ahead. The clock is mended, and somebody reads the first page of a listing. Ten seconds later, other homes give each new run a start and an end 58 s in the future.
   A search with `since` and `until` around the present finds 4 of the 12 runs that have just ended.
 - **Cause:** `search` (`shard/workflows/search.rs`) stores a fence in `earliest_stamp` however far ahead it is. `stamp` applies `MOST_CLOCK_LAG` only when it is used, so the fence comes into force for the last minute before its time.

@@ -7,7 +7,7 @@ The scripts in `storage` run Skylark, by setting `DEPOT` themselves.
 ## 1. A revocation counts answers that were given before it
 
 - **Kind:** security.
-- **Promise:** P273. docs/security.md: "Revoking returns once every node that answers refuses the token, and names the others."
+- **Promise:** P273. docs/operating/security.md: "Revoking returns once every node that answers refuses the token, and names the others."
 - **Trigger:** one machine of six is dead, so every poll of the nodes lasts a second. During a scrape of `/metrics`, two more are cut off, and a token is revoked at the scraped ingress.
 - **Got:** 200, naming only the dead node. A node that was not named then started new checkouts with the revoked token, 14 of 20 in the first run. 4 of 4. Without the scrape it passes.
 - **Cause:** `silent_nodes` (`tidewater/src/http/operator/tokens.rs`) relies on the layout going ahead of its question. But `join_census` (`node/src/driver/mod.rs`) asks nothing if a poll is under way, and shares that poll's earlier answers.
@@ -44,7 +44,7 @@ The scripts in `storage` run Skylark, by setting `DEPOT` themselves.
 ## 5. An emptied machine gives 401 for a valid token
 
 - **Kind:** wrong.
-- **Promise:** P31 and P270. docs/security.md: for a token that it has not heard of, a node "answers 503" if the coordinator is silent.
+- **Promise:** P31 and P270. docs/operating/security.md: for a token that it has not heard of, a node "answers 503" if the coordinator is silent.
 - **Trigger:** a token is created, and the cluster later grows by its file. A machine starts with an empty `DIR` while it reaches no other.
 - **Got:** 401 there, and 200 elsewhere. 4 of 4. Without the growth it is 503.
 - **Cause:** the draft layout gets its version from the file's growths, and has no tokens. `is_ahead` and `stored` (`tidewater/src/http/token.rs`) take any id up to that version for known, and so for revoked. So it strikes tokens whose id is at most the draft's version.
@@ -54,7 +54,7 @@ The scripts in `storage` run Skylark, by setting `DEPOT` themselves.
 ## 6. Beside one very slow disk, one restart leaves shards with no leader for minutes
 
 - **Kind:** hang.
-- **Promise:** docs/guarantees.md, "What stalls", has no such wait: all three replicas are up. docs/operating.md says that for a slow disk the cluster moves its leaders. No page gives a time limit for this case, so it may be judged a gap in the manual.
+- **Promise:** docs/concepts/guarantees.md, "What stalls", has no such wait: all three replicas are up. docs/operating/runbook.md says that for a slow disk the cluster moves its leaders. No page gives a time limit for this case, so it may be judged a gap in the manual.
 - **Trigger:** one disk of three takes 15 s for each sync. Another machine is killed 25 s later, and started at once.
 - **Got:** 8 and 9 of 21 shards had no leader after 150 s. 2 of 2. In runs with 11 shards, all had leaders after 7 s with syncs of 1.5 s, 17 s with 4, and 85 s with 8. With 13 and 15 s, one and two had none after 200 s.
   `override --all` then mended the first, and exited with 1 for the second. With five replicas all served after 2 s.
@@ -81,7 +81,7 @@ The scripts in `storage` run Skylark, by setting `DEPOT` themselves.
 ## 9. An abandon takes back steps that the history showed as succeeded
 
 - **Kind:** promise, minor. A storm found it.
-- **Promise:** P129 and P183, as the storms' checker reads them: a history takes back no step. docs/stopping.md does advise a plain kill first, which is the control.
+- **Promise:** P129 and P183, as the storms' checker reads them: a history takes back no step. docs/coding/stopping.md does advise a plain kill first, which is the control.
 - **Trigger:** no fault of a node. A chain's later step has had an unclear call, and the run gets `kill --abandon`.
 - **Got:** step 0 goes from `succeeded` to `in_doubt`, "may still happen". Its undo is owed only "if" it happened. 4 of 4.
 - **Cause:** `note_attempts` (`protocol/src/history/reading.rs`) infers that the steps before a call have succeeded. `end_killed_run` (`shard/workflows/killing.rs`) goes by answered recalls alone, and its lines overwrite that.

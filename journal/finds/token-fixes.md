@@ -14,7 +14,7 @@ An independent test of these fixes, before their release. The scripts are in `to
 ## An old price overtakes a confirmed one
 
 - **Kind:** wrong. `6fd6bd7e` has it too, more often.
-- **Promise:** a frozen machine drops a `PUT` if another for that item came over 200 ms later (docs/skylark.md).
+- **Promise:** a frozen machine drops a `PUT` if another for that item came over 200 ms later (docs/reference/skylark.md).
 - **Trigger:** the frozen node wakes while the later `PUT` waits for its turn.
 - **Cause:** a `PUT` calls `supersede` only after it has its turn. The old one takes a later turn, and can still pass that call first.
 - **Script:** `old_price_overtakes.py`: 13 to 28 of 120 items, in each of three runs. `token_storm.py` showed it at no flush delay too.
@@ -30,7 +30,7 @@ An independent test of these fixes, before their release. The scripts are in `to
 ## A crashing route bars the application's other routes
 
 - **Kind:** promise. It is new.
-- **Promise:** only the code that crashed is held back (docs/faulty-code.md).
+- **Promise:** only the code that crashed is held back (docs/coding/faulty-code.md).
 - **Trigger:** `GET /v1/reports/{id}` crashes on four requests. `GET /v1/orders/{id}` then gets 503 at every ingress.
 - **Cause:** all of an application's own routes with one method and one number of segments are one class.
 - **Script:** `crashing_route_bars_others.py`. Every time.

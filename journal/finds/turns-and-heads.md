@@ -8,7 +8,7 @@ An independent test of [the turns of lone replays](../bugs/lone-replay-holds-up-
 | [A long call that begins between two turns stops the replay and all other work](../bugs/lone-replay-waits-for-others.md) | hang | 2 of 2 | mended |
 | [A lone replay never goes on while its worker always has other replays](../bugs/lone-replay-waits-for-others.md) | hang | 2 of 2 | mended |
 
-Both break the promise of `docs/size-limits.md` that a long replay holds up only its own run, or keep that run from its end. Both scripts passed on the code from before the turns.
+Both break the promise of `docs/reference/size-limits.md` that a long replay holds up only its own run, or keep that run from its end. Both scripts passed on the code from before the turns.
 
 By reading, a step's first held read could have any size, up to a frame's 64 MiB, and none of it counted. What it has beyond 2 MiB now does. Only a unit test shows that.
 

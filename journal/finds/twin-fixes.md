@@ -4,7 +4,7 @@
 
 ## 1. A step that times out is no longer undone, if an earlier step for its key came through a `gather` (promise; a regression)
 - **Script:** `python/loser_after_gather_is_kept.py`, also with `--listening`. **d1393c90 made it:** 40b120d8 and 6fd6bd7e pass.
-- **Promise:** `docs/workflows.md`: a loser's "own undos run as soon as it is back". It has a twin only if it "was sent before the code had the other's result".
+- **Promise:** `docs/coding/workflows.md`: a loser's "own undos run as soon as it is back". It has a twin only if it "was sent before the code had the other's result".
 - **Trigger:** plain use. `gather(debit ada 100, debit bob 10)` returns, under a timeout that never fires. The code then debits Ada 50 more, and that times out.
 - **Got** a success with 150 debited, for good. The step is named in the leftovers. Both earlier builds refund the 50.
   It is the same if a task waits for a signal during the `gather`, or after `gather(step, sleep)`.
@@ -19,7 +19,7 @@
 
 ## 3. A child that has nothing to do with a loser is named, and a clean failure becomes one in doubt (wrong, on the cautious side; a regression)
 - **Script:** `python/unrelated_child_is_named.py`. **d1393c90 made it,** by design: 40b120d8 passes.
-- **Promise:** `docs/workflows.md`: a failure is clean if no step may stand that the code does not know of, and every undo has succeeded. A child is taken for a twin only of one "with the same workflow and input".
+- **Promise:** `docs/coding/workflows.md`: a failure is clean if no step may stand that the code does not know of, and every undo has succeeded. A child is taken for a twin only of one "with the same workflow and input".
 - **Trigger:** plain use. `reserve(7)` holds `room-7`, and times out. The next child only returns a greeting, and has no step at all. Their parent's parent then fails with "sold out".
 - **Got** "sold out. In doubt (1): step 0 `shop/plan`", with `in_doubt`. With the key `7` (control) it is clean. So any prefix or constant in a key has every overlapping child named.
   A loser with 41 undone keys also had an unrelated step named (`ANY_KEY`; seen twice, with no script).
@@ -27,14 +27,14 @@
 
 ## 4. A loser's undo still reverses a winning child in silence, if the winner computes its key (loss; what is left of child-and-its-twin.md)
 - **Script:** `python/winning_child_computes_key.py`, also with `--step`. Not a regression: 40b120d8 has it too. It means that the known issue cannot be closed.
-- **Promise:** `docs/workflows.md`: work that a loser's undo may have reversed is named.
+- **Promise:** `docs/coding/workflows.md`: work that a loser's undo may have reversed is named.
 - **Trigger:** a child that was told `ritz` times out, or the parent's own hold of `ritz` loses. The winning child is told `Ritz`, and holds that in lower case.
 - **Got** `succeeded`, no leftovers, and no room. If the winner is told `ritz` (control), it is named.
 - **Cause:** `A/reversals.rs` adds `ANY_KEY` only if the *loser* made a key. The winner is still judged by its input. If a successful child reported its keys, that would mend both 3 and 4.
 
 ## 5. Cancelling children with long lists stalls their parent's shard on one leader after another (hang; new since 6fd6bd7e)
 - **Script:** `python/cancelled_batches_stall_shard.py`. It takes 75 s when it shows. **These fixes did not make it:** it showed in 2 runs of 2, and at 40b120d8 one run took under 25 s and another had not ended after 64 s. 6fd6bd7e takes 2 s.
-- **Promise:** an acknowledged workflow ends (P63). All sizes are within `docs/size-limits.md`.
+- **Promise:** an acknowledged workflow ends (P63). All sizes are within `docs/reference/size-limits.md`.
 - **Trigger:** a run cancels 16 children, each with 100,000 ids (800 KB), and then takes a step with an undo.
 - **Got** 503 for the run's status, still after 60 s. Nodes log "`unknown handler 5bf0680e` has kept its thread for a second" again and again, and each of the three used about 20 s of processor time in 37 s.
   With each batch as one string of that size (control), at the same time on the same host, it ends in 2 s. With no undo on the last step it took 39 s.
@@ -52,5 +52,5 @@ Finds 1 to 4 each showed in every run, two at least, and their controls passed. 
 ## Leads
 - Only read, for want of a quiet host: seniority, the shortened accept queue, and the counting of large messages. Also only read: the fixes of triggers, witnesses, TypeScript's patch and Rust's replays.
 - 1 and 2 are in the node's proxy, so TypeScript's and Rust's workers should have them too.
-- Only the Rust SDK is said to heed "the node follows runtime version 22". A new Python or TypeScript worker before `finish-upgrade` was not tried, and `docs/growing.md` warns only of pauses.
+- Only the Rust SDK is said to heed "the node follows runtime version 22". A new Python or TypeScript worker before `finish-upgrade` was not tried, and `docs/operating/growing.md` warns only of pauses.
 - If `life` cannot be written beside the log, the next start should take the log for an old build's, and drop a sound witness.

@@ -22,7 +22,7 @@ The scripts in `rust/` need the new `upgrade.rs` and `upgrade_lab.py`. `A/` is `
 
 ## 3. A trigger that is repeated across the two builds cancels a run (wrong)
 - **Script:** `operator/trigger_repeats_across_builds.py`, also with `--late`. The fix of `repeated_trigger_cancels_its_run` misses both forms.
-- **Promise:** `docs/schedules.md`: each command is safe to repeat, and a trigger "is never skipped" (P173, P174).
+- **Promise:** `docs/coding/schedules.md`: each command is safe to repeat, and a trigger "is never skipped" (P173, P174).
 - **Trigger:** `overlap` is `cancel`. An old ingress acknowledges a trigger. One machine is upgraded, and the trigger is sent again there, as a client's retry would be.
 - **Got** the trigger's own run cancelled, in 6 schedules of 8. With `--late` the repeat comes after `finish-upgrade` and ten more runs, and cancels the unrelated run that is going then. The control has the new build throughout.
 - **Cause:** the new ingress names the change `TRIGGER@LIFE`, and the old one `TRIGGER`, whatever the runtime version (`crates/tidewater/src/schedules.rs`). So the change is applied twice. The guard in `StoredSchedule::apply` is only in new leaders, and remembers only ten runs.
@@ -66,7 +66,7 @@ The scripts in `rust/` need the new `upgrade.rs` and `upgrade_lab.py`. `A/` is `
 - Going back works under the new `up`, and after a decommission. `finish-upgrade` refuses a mixed cluster. 6fd6bd7e's `restore` accepts a new backup from before `finish-upgrade`.
 
 ## Leads
-- Seen: new Python workers on 6fd6bd7e's nodes paused 47 of 600 generated runs. That is outside the changelog's order, but nothing refuses or warns of it, and `docs/growing.md` does not mention the workers.
+- Seen: new Python workers on 6fd6bd7e's nodes paused 47 of 600 generated runs. That is outside the changelog's order, but nothing refuses or warns of it, and `docs/operating/growing.md` does not mention the workers.
 - Seen with new workers too: on Python 3.11, a `TaskGroup` that fails and is caught inside `asyncio.timeout` makes that timeout raise `CancelledError`, which pauses the run. Plain asyncio 3.11.7 does the same.
 - Read only: `change` in `built_in/schedules/mod.rs` spawns the timer with another input than 6fd6bd7e does, behind no patch. A change that revives an abandoned timer may pause if it is replayed by the other build.
 - Read only: while an old node leads, it records a manifest without `arrivals` and without retired limits.

@@ -1,4 +1,4 @@
-"""Follows docs/kubernetes.md, and then has the StatefulSet restart every pod while clients start workflows."""
+"""Follows docs/operating/kubernetes.md, and then has the StatefulSet restart every pod while clients start workflows."""
 
 import base64
 import json

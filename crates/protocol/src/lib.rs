@@ -21,7 +21,7 @@
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
 //! Layouts and catalogs are in `tidewater-types`, and what applications are written with is in `tidewater-sdk`. This crate
-//! re-exports both. `docs/tour.md` follows one checkout through them.
+//! re-exports both. `docs/internals/tour.md` follows one checkout through them.
 
 mod backup;
 mod changed_rows;

@@ -75,7 +75,7 @@ impl SetAsideFolder {
         fs::rename(folder, &place)?;
         sync_folder(&self.path)?;
         folder.parent().map_or(Ok(()), sync_folder)?;
-        tracing::error!(place = %place.display(), "{why}. Its files are kept: see \"What is set aside\" in docs/operating.md");
+        tracing::error!(place = %place.display(), "{why}. Its files are kept: see \"What is set aside\" in docs/operating/runbook.md");
         // The log has said it too.
         let _ = fs::write(place.join("why"), format!("{why}\n"));
         self.add_up();

@@ -72,41 +72,41 @@ pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/tutorial.md")]
+#[doc = include_str!("../../../docs/start/rust-tutorial.md")]
 struct Tutorial;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/workflows.md")]
+#[doc = include_str!("../../../docs/coding/workflows.md")]
 struct Workflows;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/questions.md")]
+#[doc = include_str!("../../../docs/coding/questions.md")]
 struct Questions;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/streams.md")]
+#[doc = include_str!("../../../docs/coding/streams.md")]
 struct Streams;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/schedules.md")]
+#[doc = include_str!("../../../docs/coding/schedules.md")]
 struct Schedules;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/limits.md")]
+#[doc = include_str!("../../../docs/coding/rate-limits.md")]
 struct Limits;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/values.md")]
+#[doc = include_str!("../../../docs/coding/values.md")]
 struct Values;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/outside-calls.md")]
+#[doc = include_str!("../../../docs/coding/outside-calls.md")]
 struct OutsideCalls;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/http.md")]
+#[doc = include_str!("../../../docs/reference/http.md")]
 struct Http;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/history.md")]
+#[doc = include_str!("../../../docs/operating/history.md")]
 struct Histories;

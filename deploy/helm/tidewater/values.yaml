@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps.
+# docs/operating/kubernetes.md has the steps.
 
 # Built from deploy/Dockerfile.
 image: ""

@@ -1,4 +1,4 @@
-/** What the operator's routes tell of runs. `docs/history.md` describes each field. */
+/** What the operator's routes tell of runs. `docs/operating/history.md` describes each field. */
 
 import type { Json } from "./json.js";
 import type { Workflow } from "./service.js";

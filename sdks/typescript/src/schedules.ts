@@ -1,4 +1,4 @@
-/** What a client says and is told of a schedule. `docs/schedules.md` describes the rules. */
+/** What a client says and is told of a schedule. `docs/coding/schedules.md` describes the rules. */
 
 import type { Json } from "./json.js";
 

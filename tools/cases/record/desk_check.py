@@ -1,4 +1,4 @@
-"""Judges the record of `storm.py desk` by docs/questions.md, streams.md, repair.md and outside-calls.md."""
+"""Judges the record of `storm.py desk` by docs/coding/questions.md, streams.md, repair.md and outside-calls.md."""
 
 import collections
 import json

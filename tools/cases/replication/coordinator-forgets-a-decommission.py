@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """m0 is decommissioned and stays up, as its pod does under the chart. The coordinator's three disks are lost, and it is
-overridden as operating.md says. Later one machine dies, and 9 s after that another restarts.
+overridden as runbook.md says. Later one machine dies, and 9 s after that another restarts.
 
 --control: m0 is only drained.
 --release: the same on the release in TIDEWATER_RELEASE.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """m0 gets a new host, which is let in, and the others have not yet been restarted with the new file. The new host boots once
-without its volume, and is then started on it again, as operating.md advises.
+without its volume, and is then started on it again, as runbook.md advises.
 
 --control: it only restarts.
 """

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// CheckRunning tries what docs/operating.md and docs/security.md say of a healthy cluster's commands, files and ports.
+// CheckRunning tries what docs/operating/runbook.md and docs/operating/security.md say of a healthy cluster's commands, files and ports.
 func (c *Cluster) CheckRunning() (broken []string) {
 	for command, code := range map[string]int{"status": 0, "recoveries": 0, "workflows list": 0, "status --nonsense": 2} {
 		broken = append(broken, c.checkExit(command, code)...)

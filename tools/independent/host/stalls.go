@@ -8,7 +8,7 @@ import (
 	"independent/record"
 )
 
-// These time the table "What stalls" in docs/guarantees.md. Each limit has room for a checkout, and for a busy host.
+// These time the table "What stalls" in docs/concepts/guarantees.md. Each limit has room for a checkout, and for a busy host.
 const (
 	killedStall  = 300 * time.Millisecond  // "a few flushes", so sooner than a silence would be noticed
 	silentStall  = 3500 * time.Millisecond // six times 500 ms

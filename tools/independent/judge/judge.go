@@ -8,7 +8,7 @@ import (
 	"independent/record"
 )
 
-// Rule names a promise, by its number in docs/guarantees.md where it has one.
+// Rule names a promise, by its number in docs/concepts/guarantees.md where it has one.
 type Rule string
 
 const (

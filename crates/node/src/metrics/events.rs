@@ -24,7 +24,10 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             );
         }
         Event::Halted { shard, loss } => {
-            error!(shard = name(shard), "no leader, because {loss}. See \"A halted shard\" in docs/operating.md")
+            error!(
+                shard = name(shard),
+                "no leader, because {loss}. See \"A halted shard\" in docs/operating/runbook.md"
+            )
         }
         Event::Damaged { shard, reason } => {
             error!(shard = name(shard), reason, "its saved state is damaged; it will catch up. Check the disk");
@@ -34,12 +37,12 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             leader = layout.node(leader).name,
             commit,
             "this replica has stopped: it holds committed work that its leader lacks, so the shard has lost some. \
-             Copy this node's data folder before anything else, and see \"A diverged replica\" in docs/operating.md"
+             Copy this node's data folder before anything else, and see \"A diverged replica\" in docs/operating/runbook.md"
         ),
         Event::Stopped { shard, reason, is_for_good } => error!(
             shard = name(shard),
             reason,
-            "this replica has stopped{}, and has kept its disk. See \"A stopped replica\" in docs/operating.md",
+            "this replica has stopped{}, and has kept its disk. See \"A stopped replica\" in docs/operating/runbook.md",
             if is_for_good { "" } else { " for a moment" }
         ),
         Event::StoreBehind { bytes } => {

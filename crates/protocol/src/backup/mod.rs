@@ -1,4 +1,4 @@
-//! Backing up a cluster while it serves. `docs/backup.md` tells the whole story.
+//! Backing up a cluster while it serves. `docs/operating/backup.md` tells the whole story.
 //!
 //! Every leader is first told to *hold*: to take nothing in from other shards. Once all do, each *captures* its state
 //! machine and goes on. So whatever a capture shows of another shard was sent before any capture was made, and is in

@@ -1,4 +1,4 @@
-//! Repairing runs. `docs/repair.md` has the rules as an operator sees them.
+//! Repairing runs. `docs/operating/repair.md` has the rules as an operator sees them.
 //!
 //! - A *defect* in a step is a refusal: nothing is logged, and the home keeps sending the step.
 //! - A *settlement* is journaled at the home, and travels with the step's chain. The step's dedup record decides between it and

@@ -190,7 +190,7 @@ impl CountersReport {
             let kept = counters.as_ref()?.set_aside.as_ref()?;
             let (mebibytes, folder) = (kept.bytes.div_ceil(1 << 20), kept.folder.escape_debug());
             Some(format!(
-                "{node} has set aside {mebibytes} MiB in {folder}: see \"What is set aside\" in docs/operating.md."
+                "{node} has set aside {mebibytes} MiB in {folder}: see \"What is set aside\" in docs/operating/runbook.md."
             ))
         })
     }

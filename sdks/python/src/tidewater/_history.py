@@ -1,4 +1,4 @@
-"""What the operator's routes tell of runs. `docs/history.md` describes each field."""
+"""What the operator's routes tell of runs. `docs/operating/history.md` describes each field."""
 
 from __future__ import annotations
 

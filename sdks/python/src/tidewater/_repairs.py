@@ -1,4 +1,4 @@
-"""What an operator can do to runs. `docs/repair.md` has the rules, which are all the cluster's."""
+"""What an operator can do to runs. `docs/operating/repair.md` has the rules, which are all the cluster's."""
 
 from __future__ import annotations
 

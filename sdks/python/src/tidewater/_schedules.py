@@ -1,4 +1,4 @@
-"""What a client is told of a schedule. `docs/schedules.md` describes the rules."""
+"""What a client is told of a schedule. `docs/coding/schedules.md` describes the rules."""
 
 from __future__ import annotations
 

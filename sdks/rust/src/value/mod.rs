@@ -2,7 +2,7 @@
 //!
 //! A value is JSON text, just as `serde_json` writes and reads it. Both directions are checked by a round trip: [`encode`]
 //! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
-//! A [`PlainValue`](trait@PlainValue) is spared both checks. `docs/values.md` has the rules, and `journal/values.md` the reasons.
+//! A [`PlainValue`](trait@PlainValue) is spared both checks. `docs/coding/values.md` has the rules, and `journal/values.md` the reasons.
 
 mod bounded;
 mod buffered_sets;

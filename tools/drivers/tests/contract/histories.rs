@@ -1,4 +1,4 @@
-//! What `docs/history.md` promises an operator.
+//! What `docs/operating/history.md` promises an operator.
 
 use std::process::Command;
 

@@ -1,4 +1,4 @@
-//! Splitting a shard while it serves. `docs/growing.md` tells the whole story.
+//! Splitting a shard while it serves. `docs/operating/growing.md` tells the whole story.
 //!
 //! The child is founded empty and asks its parent for rows ([`taking`]). The parent is [`giving`]: it sends them in
 //! [`batches`] ([`copying`]), holds the moving slots' work back for a moment ([`freezing`]), sends the rest of the

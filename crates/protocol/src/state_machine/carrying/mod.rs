@@ -1,6 +1,6 @@
 //! What a shard's log says about chains that are logged once: whom it may ask to carry its records, and what it carries for others.
 //!
-//! `docs/log-once.md` has the rules. A new leader's [`close`] ends its lease.
+//! `docs/internals/log-once.md` has the rules. A new leader's [`close`] ends its lease.
 
 mod close;
 

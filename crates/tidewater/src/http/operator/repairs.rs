@@ -1,4 +1,4 @@
-//! Retrying, settling and forking runs, one at a time or all that a filter finds. `docs/repair.md` has the rules.
+//! Retrying, settling and forking runs, one at a time or all that a filter finds. `docs/operating/repair.md` has the rules.
 
 use std::{
     collections::BTreeSet,

@@ -1,4 +1,4 @@
-//! The `backup` and `restore` commands. `docs/backup.md` says what they promise.
+//! The `backup` and `restore` commands. `docs/operating/backup.md` says what they promise.
 
 mod bucket;
 mod chunks;

@@ -27,7 +27,7 @@ const LEVELS: usize = 32;
 /// A [`Value`] that is several times quicker to write and to read, since its declaration proves that it reads back unchanged.
 ///
 /// Derive it in the place of serde's `Serialize` and `Deserialize`, which the derive also implements. The JSON stays the same,
-/// so a build may add or remove the derive freely. `docs/values.md` says which attributes and fields it takes.
+/// so a build may add or remove the derive freely. `docs/coding/values.md` says which attributes and fields it takes.
 pub trait PlainValue: Value {
     /// Appends what `serde_json` would, in at most so many `levels` of brackets. Gives `Some` only if that reads back equal.
     #[doc(hidden)]

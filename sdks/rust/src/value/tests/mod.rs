@@ -418,7 +418,7 @@ fn hostile_bytes_are_only_an_error() {
     }
 }
 
-/// `docs/values.md` promises this to other languages.
+/// `docs/coding/values.md` promises this to other languages.
 #[test]
 fn a_value_is_plain_json() {
     let value = (External::Tuple(1, "é".into()), HashSet::from([1]), BTreeMap::from([(7, 0.1f32)]), 1u128 << 64);

@@ -6,7 +6,7 @@
 //! - The [`lease`] lists the carriers that this shard may use, and [`stamping`] decides which steps may ride.
 //! - A [`carrier`] logs the records that reach it, and releases them.
 //!
-//! `replication::rescue` has the recovery, and `docs/log-once.md` the rules.
+//! `replication::rescue` has the recovery, and `docs/internals/log-once.md` the rules.
 
 mod carrier;
 mod lease;

@@ -23,7 +23,7 @@ async def test_hello_names_the_worker_alike_on_each_connection():
         assert link.hello == {
             "versions": [1, 2],
             "token": "the-token",
-            "sdk": "python/0.1.0",
+            "sdk": "python/0.2.0",
             "worker": stand_in.links[0].hello["worker"],
             "machine": "m1",
             "endpoint": "m0/0",

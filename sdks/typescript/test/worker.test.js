@@ -28,7 +28,7 @@ test("hello names the worker alike on each connection", LIMIT, async (t) => {
   assert.deepEqual(link.hello, {
     versions: [1, 2],
     token: "the-token",
-    sdk: "typescript/0.1.0",
+    sdk: "typescript/0.2.0",
     worker: standIn.links[0].hello.worker,
     machine: "m1",
     endpoint: "m0/0",

@@ -80,6 +80,22 @@ struct Tutorial;
 struct Workflows;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/state.md")]
+struct Handlers;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/clients.md")]
+struct Clients;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/changing-code.md")]
+struct ChangingCode;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/stopping.md")]
+struct Stopping;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/coding/questions.md")]
 struct Questions;
 

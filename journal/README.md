@@ -4,7 +4,7 @@ Why Tidewater is as it is. Each page gives a problem, the options with their fig
 the build of the time; [docs/reference/performance.md](../docs/reference/performance.md) has the latest, and [what the fixes cost](cost-of-the-fixes.md) how they have moved since. Older pages use some older
 words, which [ownership](ownership.md#words) translates.
 
-[The bugs](bugs/README.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and
+[Releases](release-notes.md) maps their numbers to commits. [The bugs](bugs/README.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and
 the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-check-3.md), [fourth](promise-check-4.md), [fifth](promise-check-5.md), [sixth](promise-check-6.md), [seventh](promise-check-7.md), [eighth](promise-check-8.md), [ninth](promise-check-9.md), [tenth](promise-check-10.md), [eleventh](promise-check-11.md), [twelfth](promise-check-12.md), [thirteenth](promise-check-13.md) and [fourteenth](promise-check-14.md) checks of the promises go with it, and so does [what became of the admitted limits](admitted-limits.md).
 
 ## The data path
@@ -15,6 +15,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [full-size-2](full-size-2.md) | The same after the first rebuild, beside the floor |
 | [full-size-3](full-size-3.md) | The same after the second rebuild, and what other settings gave |
 | [full-size-4](full-size-4.md) | The same with a core for each node, and with chains logged once |
+| [earlier-figures](earlier-figures.md) | Workers, faults, peers, sleepers and real machines, as timed before 0.2.0 |
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
@@ -144,7 +145,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [performance-shared-nodes](performance-shared-nodes.md) | Each run on one host since, with its build |
 | [performance-development-builds](performance-development-builds.md) | The figures of later development builds |
 | [release-figures](release-figures.md) | Every run behind the published figures |
-| [cost-since-6fd6bd7e](cost-since-6fd6bd7e.md) | The fixes since `6fd6bd7e`, timed against that release |
+| [cost-since-0.0.2](cost-since-0.0.2.md) | The fixes since `6fd6bd7e`, timed against that release |
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [threads-under-load](threads-under-load.md) | Polling, shared writes and more shard threads, and why 12 nodes on one host still miss |
 | [crowded-nodes](crowded-nodes.md) | The main thread's budget, batches of Raft's messages, and a profile-guided build |

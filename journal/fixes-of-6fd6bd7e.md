@@ -79,4 +79,4 @@ Seven storms had 197 faults, 147,069 requests, 549 rolled-back runs and seven re
 
 ## What they cost
 
-Each bug's page gives its cost in messages, flushes, bytes or refusals. [The builds were also timed against each other.](cost-since-6fd6bd7e.md)
+Each bug's page gives its cost in messages, flushes, bytes or refusals. [The builds were also timed against each other.](cost-since-0.0.2.md)

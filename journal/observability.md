@@ -8,7 +8,7 @@ host that other work kept at a load of 60 or more, so the times are pessimistic.
     skylark bench overhead --seconds 30 --rounds 4
 
 At commit `3952955`, at 30,000 checkouts a second, on a 32-core AMD EPYC virtual machine that ran nothing else.
-`docs/internals/drivers.md` describes the four clusters. Each may add 5% to the CPU and to the p99. Beside each p99 are the seconds
+`tools/drivers/README.md` describes the four clusters. Each may add 5% to the CPU and to the p99. Beside each p99 are the seconds
 that the host stole from all cores together during that run.
 
 | cluster | CPU ms a checkout, each run | median above bare | p99 to the gateway (steal), each run | median above bare |

@@ -404,7 +404,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | K133 | A restart in a move, among bad links, stops the shard | fixed | [winner-gives-up-in-a-move](bugs/winner-gives-up-in-a-move.md) | The 11 seeds were not kept, so their fault was staged anew. The shard still stops if the three that stay have no sound link. |
 | K134 | Checkouts outlasted a machine's absence | fixed in part | [speculation](finds/speculation.md), [seniority](bugs/seniority.md) | Reproduced only in overload, which fits K117. It was not run again after that fix. |
 | K135 | Random faults at the peak get 6.6% refused | out of scope | [failover-at-peak](failover-at-peak.md) | Speed. It was not bisected. |
-| K136 | 400 shards are slower than before | out of scope | [cost-since-6fd6bd7e](cost-since-6fd6bd7e.md) | Speed. Only the fixes were timed. |
+| K136 | 400 shards are slower than before | out of scope | [cost-since-0.0.2](cost-since-0.0.2.md) | Speed. Only the fixes were timed. |
 | K137 | Paused workers were found dead | not reproduced | [eased-tests](eased-tests.md) | One run. |
 | K138 | Mixed workers left 1.03% unresolved | not reproduced | [eased-tests](eased-tests.md) | One run. |
 | K139 | 803 checkouts outlasted a dead machine | not reached | [eased-tests](eased-tests.md) | |

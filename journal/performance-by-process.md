@@ -5,7 +5,7 @@ These are the figures of the shape before [shared nodes](shared-nodes.md), whose
 
 Skylark's nine-step checkout, with everything on one host: a process for each node, three replicas a shard, an 8 ms flush,
 and the load generator and gateway beside them. Traffic is open-loop with fresh ids, and every answer and the final books
-are checked. A refusal counts as slower than any answer. [drivers.md](../docs/internals/drivers.md) describes the traffic.
+are checked. A refusal counts as slower than any answer. [drivers.md](../tools/drivers/README.md) describes the traffic.
 
     cargo build --release
     target/release/skylark bench            # every row, in about an hour

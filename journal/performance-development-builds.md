@@ -12,7 +12,7 @@ The manual had these until [one build was measured throughout](release-figures.m
 | hardware | A virtual machine with 32 AMD EPYC cores. The cluster has 27, and the load generator and the payment gateway five. *Stolen* is the processor time that the physical host took from all cores together. |
 | cluster | Three replicas of each shard, and no TLS. By default 57 shards on three nodes. Earlier builds had fewer. |
 | disk | tmpfs, with a delay of 8 ms before each flush, unless a row says otherwise. |
-| traffic | Open-loop, at 30,000 a second, with random ids. Clients use any ingress, one flight has a fifth of the checkouts, some cards are declined, and some clients read and retry: see [drivers.md](../docs/internals/drivers.md#load). |
+| traffic | Open-loop, at 30,000 a second, with random ids. Clients use any ingress, one flight has a fifth of the checkouts, some cards are declined, and some clients read and retry: see [drivers.md](../tools/drivers/README.md#load). |
 | times | In milliseconds, from when a request was due until its charge reaches the gateway. A refusal counts as slower than any answer. |
 | checks | Every answer was checked, and was right. The final records were not read. |
 
@@ -71,7 +71,7 @@ A profile-guided build takes 15 to 18% less CPU, in small clusters that ran side
 
 ## With workers
 
-**Rust [workers](../docs/operating/workers.md) keep under 15 ms at 10,000 a second, and not at 20,000. Python and TypeScript miss it narrowly at 5,000.** These are runs of 3 s, after 1 to 3 s of warm-up, with the workers and threads that [`up` chooses](../docs/reference/skylark.md#with-workers).
+**Rust [workers](../docs/operating/workers.md) keep under 15 ms at 10,000 a second, and not at 20,000. Python and TypeScript miss it narrowly at 5,000.** These are runs of 3 s, after 1 to 3 s of warm-up, with the workers and threads that [`up` chooses](../examples/skylark/README.md#with-workers).
 They are from a development build, with the later defaults behind switches, and Python's garbage collector not yet tuned. [The journal](worker-speed.md) has the breakdown, and more variants.
 
 | `up` | `load` | runs | p50 | p99 |

@@ -4,7 +4,7 @@ Each run on one host after [nodes were shared](shared-nodes.md), with its build 
 
 Skylark's nine-step checkout on one host, with three replicas a shard and an 8 ms flush. The cluster has 27 cores, and the load
 generator and gateway five. Traffic is open-loop with fresh ids: clients use any ingress, one flight has a fifth of the checkouts, some
-cards are declined, and some clients read and retry ([drivers.md](../docs/internals/drivers.md)). A refusal counts as slower than any answer.
+cards are declined, and some clients read and retry ([drivers.md](../tools/drivers/README.md)). A refusal counts as slower than any answer.
 
     cargo build --release
     tools/scripts/measure-host

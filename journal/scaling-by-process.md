@@ -159,7 +159,7 @@ as long before they count as late. These are runs of 4 s with even traffic, in t
 ### Faults
 
 At 30,000 a second, for 115 s on 10 machines and 125 s on 80, with the builds of the first table. **Every promise held,** for 3.5, 3.7 and 3.8 million checkouts and for a
-crowd of [chaos clients](../docs/internals/drivers.md#chaos) beside them. The *stall* is how long a shard had no leader.
+crowd of [chaos clients](../tools/drivers/README.md#chaos) beside them. The *stall* is how long a shard had no leader.
 
 | fault | machines | stall | rewound | missed | payments unresolved |
 |---|---|--:|--:|--:|--:|

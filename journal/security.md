@@ -75,7 +75,7 @@ operations, and a long poll is safe however long it takes. The price is a coarse
 
 With no credentials, one chain of certificates froze a node's main thread for 12 s, and 11 MiB of HTTP/2 requests took 4 GiB.
 A limit for each attack would have left its neighbours. So there is one rule: until a connection has proved itself, it
-stays on a thread of its own port's, in a room with fixed places, bytes and CPU time ([the limits](../docs/operating/security.md#unauthenticated-connections)).
+stays on a thread of its own port's, in a room with fixed places, bytes and CPU time ([the limits](../docs/reference/connection-limits.md#unauthenticated-connections)).
 
 - **A budget, not a low priority.** A niced thread bounds nothing on an idle host, and would starve honest handshakes on a busy one.
   Time is refunded on proof, so honest clients never use the budget up.

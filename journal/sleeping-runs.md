@@ -84,7 +84,7 @@ Such parents can fill a shard, so the tiers stay. So does putting off large resu
 
 ## Figures
 
-[The manual](../docs/reference/performance.md#sleeping-runs) has the command and the table. **The aim of 500 MB for a million is missed:** the leader had 599 MB on 32 cores, and 506 on eight.
+[The manual](earlier-figures.md#sleeping-runs) has the command and the table. **The aim of 500 MB for a million is missed:** the leader had 599 MB on 32 cores, and 506 on eight.
 On eight, its heap had 482 MB after the first fifth of the starts and 487 after the last. So that follows the rate of starts, and not the number asleep. We have not measured a million that were started slowly, or after a restart.
 
 Before the queues of timers were parted by workflow, the three sweeps with signals, children and `continue_as` passed 2,000 seeds in each of their variants, with 190,000 reloads, of which 9,000 were on another shard than the run began on. Nine mutations are each caught by `features/eviction.rs`.

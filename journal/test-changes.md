@@ -45,7 +45,7 @@ moved to `ballots.rs`, unchanged.
 | The liar forges entries only in a log that holds no work | **New, and weaker than first tried,** for the same reason. It tests Raft's assertions, and none of the ledger's. |
 
 Both were narrowed after they failed, and the failure is not fixed. It takes a peer that has the secret and lies, which
-the guarantees rule out. [The security page](../docs/operating/security.md#how-it-is-checked) states the limit.
+the guarantees rule out. [The security page](../tools/fuzzing/README.md) states the limit.
 
 ## Smaller changes
 

@@ -6,7 +6,7 @@ of twenty, spread the hot fifth over a shard's flights, and never read or retrie
 
 ## Choices
 
-[drivers.md](../docs/internals/drivers.md) describes the result. These were reasoned, not measured both ways.
+[drivers.md](../tools/drivers/README.md) describes the result. These were reasoned, not measured both ways.
 
 | question | chosen | over | because |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An HTTP/2 connection that sent nothing but pings was open after 130 s, where [security.md](../../docs/operating/security.md#limits) closes an idle one by 120 s.
+An HTTP/2 connection that sent nothing but pings was open after 130 s, where [security.md](../../docs/reference/connection-limits.md#limits) closes an idle one by 120 s.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 **Mended.** Slowness.
 
-Found while looking for [why workers had become slower](../cost-since-6fd6bd7e.md#why-workers-are-slower). It came with a fix since `6fd6bd7e`, and was never released.
+Found while looking for [why workers had become slower](../cost-since-0.0.2.md#why-workers-are-slower). It came with a fix since `6fd6bd7e`, and was never released.
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 Connections with no token sent a blank line, the HTTP/2 preface, and then heads that were too large. 214 of them made a node
-take 1 GiB in 95 s, where [security.md](../../docs/operating/security.md#unauthenticated-connections) promises 130 MiB.
+take 1 GiB in 95 s, where [security.md](../../docs/reference/connection-limits.md#unauthenticated-connections) promises 130 MiB.
 
 ## Cause
 

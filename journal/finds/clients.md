@@ -56,7 +56,7 @@ The two cases of `reviews` need Debian's `postgresql`. A bare `.ts` file is in `
 - **Cause:** each read runs the handler again (`sdks/rust/src/worker_core/state_view.rs:180`), and each `get` searches all writes (`:210`), which is cubic. **Fix:** move a step to a thread after a few passes.
 
 ### 9. awaited-checkout-never-ends-in-mixed (hang): `http/awaited_checkout_never_ends_in_mixed.py`
-- **Promise** (P2, P17; `docs/reference/skylark.md`): `--await-steps` "may differ from the last start: a checkout ends as it began".
+- **Promise** (P2, P17; `examples/skylark/README.md`): `--await-steps` "may differ from the last start: a checkout ends as it began".
 - **Trigger:** stop `--workers rust --await-steps` with a checkout under way, and resume with `--workers mixed`. First seen under plain load.
 - **Got** a charged checkout that stays `running`, with its run paused. **Cause:** `workers/python/skylark/checkout.py` lacks the patch `await-steps`. **Fix:** add it, or say so in the guide.
 

@@ -13,7 +13,7 @@ Commit 6fd6bd7e. Paths are under `crates/`. Each folder's `lab.py` is an unchang
 - **Fix.** A stopping follower stays until its leader has withdrawn and it has flushed that entry, within the usual 4 s. A leader of five waits until a second disk has it.
 
 ## 2. replication/stop-kills-calling-workers (promise)
-- **Promise** (P39, P87). docs/operating/growing.md: "stopping its `up`" closes no call, "and a stop takes as long as its slowest call". docs/reference/skylark.md: with workers "Every answer is the same as without", and a gateway that takes no connections "is tried for 20 s".
+- **Promise** (P39, P87). docs/operating/growing.md: "stopping its `up`" closes no call, "and a stop takes as long as its slowest call". examples/skylark/README.md: with workers "Every answer is the same as without", and a gateway that takes no connections "is tried for 20 s".
 - **Trigger.** Three machines run `up --config … --workers rust` (or `mixed`). The gateway restarts, which takes 9 s. Meanwhile one machine's `up` gets SIGTERM. It does not lead `payment`.
 - **Expected** every checkout confirmed. **Got** 5 or 6 of 40 failed as `payment_unresolved`, and `up` exits with 0.
 - **Repeated** 3 of 3, one of them with `--mixed`. There are none with no stop (control), or with linked code and a stop of the leader (`--linked`).

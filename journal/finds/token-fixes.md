@@ -14,7 +14,7 @@ An independent test of these fixes, before their release. The scripts are in `to
 ## An old price overtakes a confirmed one
 
 - **Kind:** wrong. `6fd6bd7e` has it too, more often.
-- **Promise:** a frozen machine drops a `PUT` if another for that item came over 200 ms later (docs/reference/skylark.md).
+- **Promise:** a frozen machine drops a `PUT` if another for that item came over 200 ms later (examples/skylark/README.md).
 - **Trigger:** the frozen node wakes while the later `PUT` waits for its turn.
 - **Cause:** a `PUT` calls `supersede` only after it has its turn. The old one takes a later turn, and can still pass that call first.
 - **Script:** `old_price_overtakes.py`: 13 to 28 of 120 items, in each of three runs. `token_storm.py` showed it at no flush delay too.

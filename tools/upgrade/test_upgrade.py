@@ -1,4 +1,4 @@
-"""The steps of "Upgrading from 0.1.0" in CHANGELOG.md lose no run, in any language."""
+"""The steps of "Upgrading" in CHANGELOG.md lose no run, in any language."""
 
 import subprocess
 import time

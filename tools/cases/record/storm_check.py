@@ -484,7 +484,7 @@ def check_skylark(record, exchanges, demand):
     for e in exchanges:
         if e.path.startswith("/v1/checkouts/"):
             id = e.path.rsplit("/", 1)[1]
-            # docs/reference/skylark.md lets a growth change them.
+            # examples/skylark/README.md lets a growth change them.
             if record.get("reshape") and e.status == 200:
                 e.reply = {**e.reply, "shards": None}
             (runs.get(id) or runs.setdefault(id, Run(id))).sights.append(e)

@@ -1,4 +1,4 @@
-//! Programs that drive a cluster from outside, knowing only Skylark's contract. `docs/internals/drivers.md` is their manual.
+//! Programs that drive a cluster from outside, knowing only Skylark's contract. `tools/drivers/README.md` is their manual.
 //!
 //! [`workload`] makes up the orders, [`client`] sends them, [`books`] reads back what the services kept, and [`check`]
 //! judges it all. [`load`] and [`chaos`] put those together; [`demo`] and [`bench`](mod@bench) are made of load runs.

@@ -1,4 +1,4 @@
-//! Skylark's HTTP API. `docs/reference/skylark.md` describes it from the outside.
+//! Skylark's HTTP API. `examples/skylark/README.md` describes it from the outside.
 //!
 //! Requests are routed by hand: there are few routes, and one of them is the hot path.
 
@@ -62,7 +62,7 @@ impl Api {
     /// What the request is about, if its token allows that.
     fn find(&self, head: &Parts) -> Result<(Collection, Id), Problem> {
         let token = &self.0.token;
-        let no_route = || Problem::not_found("there is no such route; docs/reference/skylark.md lists them");
+        let no_route = || Problem::not_found("there is no such route; examples/skylark/README.md lists them");
         let path = head.uri.path().strip_prefix("/v1/").ok_or_else(no_route)?;
         let found = Collection::split(path);
         let caller = match found {

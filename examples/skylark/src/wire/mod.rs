@@ -1,4 +1,4 @@
-//! The JSON that clients send and get. `docs/reference/skylark.md` describes it route by route.
+//! The JSON that clients send and get. `examples/skylark/README.md` describes it route by route.
 
 mod checkout;
 mod records;

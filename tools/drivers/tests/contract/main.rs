@@ -1,4 +1,4 @@
-//! What `docs/reference/skylark.md` promises, checked from outside against real processes.
+//! What `examples/skylark/README.md` promises, checked from outside against real processes.
 
 mod awaited_steps;
 mod bad_input;

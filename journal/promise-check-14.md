@@ -53,7 +53,11 @@ The judge of `desk` was given eight forgeries of an honest record, such as a sec
 5. **`splits`: `grow` exited with 4.** The scenario runs it as it starts the nodes that it has killed, before any listens. That is the documented code for a cluster that does not answer.
 6. **`barrage-splits` at 3,500 a second on two cores: `backup` exited with 4,** since no ingress answered its first request, just as a blow was dealt. So that run restored nothing. Its books were right. A later run at 2,500 a second on five cores passed.
 
-Scenarios 3 to 5 fail alike on the build from before these features, with no flag. None is in CI, and none was changed.
+Scenarios 3 to 5 fail alike on the build from before these features, with no flag. None is in CI. The scenarios of failures 2 to 6 were mended afterwards:
+
+- Leaders are counted by Raft group, with the same tolerance.
+- A command is run only once an ingress knows the leaders, and a backup is struck only once it has had an answer.
+- Logging once, a checkout may pass a shard without a quorum only if that shard's leader runs, and the step has a carrier. The payment's shard and the home must still save what passes their barriers.
 
 ### Runs with no verdict, and changes to the judges
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -182,13 +183,23 @@ func BackupUnderBlows(s *Saboteur) {
 func (s *Saboteur) strikeBackup(words string) *exec.Cmd {
 	command := s.command(words)
 	command.Stdout, command.Stderr = os.Stdout, os.Stdout
+	s.awaitLeaders()
 	must(command.Start())
 	time.Sleep(20 * time.Millisecond)
 	waitUpTo(150)
-	command.Process.Signal(syscall.SIGSTOP)
+	// A backup whose very first request gets no answer takes the cluster for stopped, and ends.
+	for command.Process.Signal(syscall.SIGSTOP); isAlive(command.Process.Pid) && !hasBeenAnswered(command.Process.Pid); {
+		command.Process.Signal(syscall.SIGCONT)
+		time.Sleep(10 * time.Millisecond)
+		command.Process.Signal(syscall.SIGSTOP)
+	}
 	s.dealBlow()
 	command.Process.Signal(syscall.SIGCONT)
 	return command
+}
+
+func hasBeenAnswered(pid int) bool {
+	return regexp.MustCompile(fmt.Sprintf(`pid=%d,.*bytes_received:`, pid)).Match(run("ss", "-HOtnpi"))
 }
 
 func (s *Saboteur) finishBackup(command *exec.Cmd) {

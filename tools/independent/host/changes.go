@@ -133,7 +133,21 @@ func WhileSplitting(shards int, fault Fault) Fault {
 		interrupted.Process.Kill()
 		interrupted.Wait()
 		fault(s)
+		s.awaitLeaders()
 		s.during(record.Fault{Name: grow + ", again"}, func() { s.operate(grow) })
+	}
+}
+
+// awaitLeaders is for before a command, which does not wait for a cluster that is still starting.
+// The shards that a split has only begun may have none yet.
+func (s *Saboteur) awaitLeaders() {
+	const patience = 15 * time.Second
+	hasLeaders := within(patience, func() bool {
+		view, ok := s.Client.ViewAny()
+		return ok && !slices.ContainsFunc(view.Shards, func(shard record.Shard) bool { return shard.Leader == "" && shard.SplitFrom == "" })
+	})
+	if !hasLeaders {
+		s.Client.Defect("no ingress knew the leaders %v after a fault, at %v", patience, record.Now())
 	}
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,9 +27,9 @@ func (s *Saboteur) AwaitRest() bool {
 	return isAtRest
 }
 
-// Evenly means that no machine leads more shards than another by over one, and a tenth of an equal share.
+// Evenly means that no machine leads more Raft groups than another by over one, and a tenth of an equal share.
 func (s *Saboteur) placementFlaw() string {
-	led := map[string]int{}
+	led, leaders := map[string]int{}, map[string]string{}
 	mayLead := func(n *Node) bool { return s.flag("--leader-zone") == "" || n.Zone == s.flag("--leader-zone") }
 	for _, machine := range machinesOf(s.where(mayLead)) {
 		if !slices.Contains(s.drained, machine) {
@@ -44,10 +45,13 @@ func (s *Saboteur) placementFlaw() string {
 		} else if !mayLead(s.named(shard.Leader)[0]) {
 			return fmt.Sprintf("%s is led by %s, outside the leader zone", shard.Name, shard.Leader)
 		}
-		led[s.named(shard.Leader)[0].Machine]++
+		leaders[cmp.Or(shard.Group, shard.Name)] = shard.Leader
+	}
+	for _, leader := range leaders {
+		led[s.named(leader)[0].Machine]++
 	}
 	counts := slices.Collect(maps.Values(led))
-	if slices.Max(counts)-slices.Min(counts) > 1+len(s.shards)/len(led)/10 {
+	if slices.Max(counts)-slices.Min(counts) > 1+len(leaders)/len(led)/10 {
 		return fmt.Sprint("the leaders are not spread evenly: ", led)
 	}
 	return ""

@@ -81,6 +81,7 @@ func (s *Saboteur) during(fault record.Fault, act func()) {
 	if len(s.stopped) > 0 {
 		fault.Tolerated, fault.Unavailable = false, slices.Concat(fault.Unavailable, s.stopped)
 	}
+	fault.Carried = s.carriedIn(fault)
 	fault.From = record.Now()
 	act()
 	if fault.Tolerated {
@@ -88,6 +89,16 @@ func (s *Saboteur) during(fault record.Fault, act func()) {
 	}
 	fault.Until = record.Now()
 	s.note(fault)
+}
+
+func (s *Saboteur) carriedIn(fault record.Fault) (shards []string) {
+	for _, shard := range s.shards {
+		isLed := !slices.Contains(slices.Concat(fault.Dead, fault.Behind), shard.Leader) && !slices.Contains(s.stopped, shard.Name)
+		if isLed && slices.Contains(fault.Unavailable, shard.Name) && slices.Contains(s.flags, "--log-once") {
+			shards = append(shards, shard.Name)
+		}
+	}
+	return shards
 }
 
 func (s *Saboteur) note(fault record.Fault) {

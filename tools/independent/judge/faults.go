@@ -49,18 +49,26 @@ func (t *trial) checkFaults() {
 }
 
 // A checkout that began while one of its shards could save nothing must show nothing until that is over.
+//
+// Logging once, a step whose leader runs may be saved by the shard of the next barrier instead: the payment's, or for the
+// last step the home. Those two must still save whatever passes their own barriers.
 func (t *trial) checkNothingEscapes(fault record.Fault, s *story) {
+	const home, payment = 0, 8
 	if s.began < fault.From || s.began > fault.Until {
 		return
 	}
-	step := slices.IndexFunc(s.outcome.Shards, func(shard string) bool { return slices.Contains(fault.Unavailable, shard) })
-	if step < 0 {
+	if !slices.ContainsFunc(s.outcome.Shards, func(shard string) bool { return slices.Contains(fault.Unavailable, shard) }) {
 		return
 	}
 	t.Counts["begun on an unavailable shard"]++
 	isAcknowledged := slices.ContainsFunc(s.Exchanges, func(e record.Exchange) bool { return e.Reply != nil && e.Answered < fault.Until })
-	if s.ended < fault.Until || step <= 8 && t.payment(s.ID).firstCall < fault.Until || step == 0 && isAcknowledged {
-		t.fail(NeverEarly, "%s got past %s during %q", s.ID, s.outcome.Shards[step], fault.Name)
+	for step, shard := range s.outcome.Shards {
+		isCarried := slices.Contains(fault.Carried, shard) && step != payment && len(s.outcome.Shards) > payment
+		hasPassed := s.ended < fault.Until || step <= payment && t.payment(s.ID).firstCall < fault.Until
+		if slices.Contains(fault.Unavailable, shard) && (hasPassed && !isCarried || step == home && isAcknowledged) {
+			t.fail(NeverEarly, "%s got past %s during %q", s.ID, shard, fault.Name)
+			return
+		}
 	}
 }
 

@@ -68,6 +68,19 @@ func TestAnHonestRecordPasses(t *testing.T) {
 	}
 }
 
+// carried has these shards lose their followers, in a cluster that logs once.
+func carried(until Time, shards ...string) []Fault {
+	return []Fault{{Until: until, Unavailable: shards, Carried: shards}}
+}
+
+func TestACarriedStepNeedsNoQuorumOfItsOwnShard(t *testing.T) {
+	r := honestRecord()
+	r.Faults = carried(2500*ms, "fraud/0", "confirmation/0")
+	if broken := Judge(r).Broken; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+}
+
 func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 	var r *Record
 	var ada, bob []Exchange
@@ -89,6 +102,13 @@ func TestEachDoctoredRecordBreaksItsRule(t *testing.T) {
 		{"a reply beats the flush of the gateway's answer", NeverEarly, func() { r.Gateway["a"][0].Arrived = 2017 * ms }},
 		{"an acknowledgement beats the flush", NeverEarly, func() { bob[0].Answered = 3002 * ms }},
 		{"a charge passes a dead shard", NeverEarly, func() { r.Faults = []Fault{{Until: 2015 * ms, Unavailable: []string{"fraud/0"}}} }},
+		{"a charge passes the shard that should carry its steps", NeverEarly, func() { r.Faults = carried(2015*ms, "fraud/0", "payment/0") }},
+		{"a reply passes the home that should carry its steps", NeverEarly, func() { r.Faults = carried(2500*ms, "checkout/0") }},
+		{"a failure passes a shard whose step nothing carries", NeverEarly, func() { r.Faults = carried(3500*ms, "cart/0") }},
+		{"a charge passes a dead shard behind a carried one", NeverEarly, func() {
+			r.Faults = carried(2015*ms, "cart/0")
+			r.Faults[0].Unavailable = []string{"cart/0", "fraud/0"}
+		}},
 		{"an acknowledged checkout never ends", Ends, func() { bob[1].Reply = bob[0].Reply }},
 		{"a card is charged twice", ChargedOnce, func() { r.Gateway["a"] = append(r.Gateway["a"], r.Gateway["a"][0]) }},
 		{"a failed checkout keeps a room", ExactBooks, func() { r.Books["hotel"] = []Line{{Checkout: "b", Hotel: "h"}} }},

@@ -124,8 +124,10 @@ type View struct {
 	Shards         []Shard
 }
 
+// Shard is one instance of a service. Several may share a Raft group.
 type Shard struct {
 	Name, Leader string
+	Group        string `json:"shard"` // empty in releases that share none
 	Incarnation  int64
 	Replicas     []string
 	CaughtUp     bool   `json:"caught_up"`
@@ -140,6 +142,7 @@ type Fault struct {
 	Behind      []string // nodes that are up, and can receive nothing from the others
 	Gone        []string // machines whose ingress is still dead from an earlier fault
 	Unavailable []string // shards that can make nothing durable
+	Carried     []string // those of them whose leaders run, and log once, so that another shard may save their steps
 	Tolerated   bool     // service must go on meanwhile
 	Silences    bool     // an ingress may be unable to answer at all
 	Planned     bool     // an operator's change, which may cost no work

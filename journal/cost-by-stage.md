@@ -60,7 +60,7 @@ With `up --log-only-followers`, [a follower](../crates/protocol/src/replication/
 **It is off by default.** A failover takes longer, each follower is sent 1.1 KB more for a checkout, and the replicas' files are no longer made independently.
 It also relieves no shard thread, and those are what limit a large node. It pays where all of a node's cores are busy.
 With it, 1,500 seeds of the random simulation keep every promise, and take 29,000 increments.
-No test is known to fail without the rule that a follower applies nothing while its store takes an increment in. The switch has not met the faults of real processes, but for one kill.
+No seed needs the rule that a follower applies nothing while its store takes an increment in, so a scenario stages that, with the mutation `apply-during-an-increment`. [The fourteenth promise check](promise-check-14.md) gave the switch the faults of real processes.
 
 ## Not built
 

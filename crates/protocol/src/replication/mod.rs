@@ -395,7 +395,8 @@ impl Replica {
     }
 
     fn apply_as_follower(&mut self, context: &mut Context) {
-        if self.checkpoints.is_adding_increment() {
+        // Until the store has the increment, it holds older rows than the state machine stands for.
+        if self.checkpoints.is_adding_increment() && !crate::mutant("apply-during-an-increment") {
             return;
         }
         let last = self.tend_log_only(context);

@@ -1,7 +1,7 @@
 //! Followers that only log, and take their leader's checkpoints as increments.
 
 use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, message::ReplicaMessage};
-use tidewater_simulator::generated::Operation::*;
+use tidewater_simulator::{Handicap, generated::Operation::*};
 
 use crate::stage::*;
 
@@ -10,12 +10,17 @@ fn stage_with_small_checkpoints() -> Stage {
     Stage::with(Settings { log_only_followers: true, checkpoint_rows, node_checkpoint_rows, ..Settings::default() })
 }
 
-/// One workflow every 50 ms. Each adds to a counter, which shows any entry that is applied twice or not at all.
+/// The workflow adds to a counter, which shows any entry that is applied twice or not at all.
+fn start_one(stage: &mut Stage, turn: u64) {
+    let (id, key) = (stage.now().to_string(), (turn % 7) as _);
+    let take = Take { key: 1, amount: 1, limit: 1_000_000 };
+    stage.start(&id, [step(ALPHA, [Get(key), Put(key), Delete((key + 6) % 7), take, Used(1)])]);
+}
+
+/// One workflow every 50 ms.
 fn keep_busy(stage: &mut Stage, seconds: u64) {
     for turn in 0..20 * seconds {
-        let (id, key) = (stage.now().to_string(), (turn % 7) as _);
-        let take = Take { key: 1, amount: 1, limit: 1_000_000 };
-        stage.start(&id, [step(ALPHA, [Get(key), Put(key), Delete((key + 6) % 7), take, Used(1)])]);
+        start_one(stage, turn);
         stage.run_for(50 * MILLISECOND);
     }
 }
@@ -78,5 +83,37 @@ fn the_followers_of_a_quiet_shard_apply_their_own_entries() {
     let mut stage = Stage::with(Settings { log_only_followers: true, ..Settings::default() });
     keep_busy(&mut stage, 20);
     assert!(stage.followers(ALPHA).iter().all(|&follower| increments_taken_by(follower, &stage) == 0));
+    stage.heal_and_check_every_promise();
+}
+
+/// Its leader dies, so it would apply the rest of its log, on rows that the increment is about to replace.
+#[test]
+fn a_follower_applies_nothing_while_its_slow_store_takes_an_increment_in() {
+    let mut stage = stage_with_small_checkpoints();
+    let (leader, slow) = (stage.leader_of(ALPHA), stage.followers(ALPHA)[0]);
+    keep_busy(&mut stage, 3);
+    let before = increments_taken_by(slow, &stage);
+    stage.set_handicap(slow, Some(Handicap::SlowStore(100 * MILLISECOND)));
+    let deadline = stage.now() + 10 * SECOND;
+    while increments_taken_by(slow, &stage) == before {
+        assert!(stage.now() < deadline, "the story cannot go on");
+        start_one(&mut stage, 0);
+        stage.run_for(50 * MILLISECOND);
+    }
+    stage.kill(leader);
+    stage.run_for(2 * SECOND);
+
+    // The next leader's death leaves the shard to what the slow follower has made of its log.
+    stage.restart(leader);
+    stage.set_handicap(slow, None);
+    while stage.leader_of(ALPHA) != slow {
+        assert!(stage.now() < deadline + 60 * SECOND, "the story cannot go on");
+        stage.run_for(2 * SECOND);
+        let leader = stage.leader_of(ALPHA);
+        stage.kill(leader);
+        stage.await_new_leader(ALPHA);
+        stage.restart(leader);
+    }
+    keep_busy(&mut stage, 1);
     stage.heal_and_check_every_promise();
 }

@@ -280,3 +280,15 @@ fn a_section_that_splits_shared_shards_explains_the_other_instances_that_they_gi
     let machine = "[[growth]]\nmachines = [{ name = 'e', host = '10.0.0.5' }]\n";
     assert_eq!([pending(machine, machine), pending("", machine)], [Some(1..1), None]);
 }
+
+#[test]
+fn a_cluster_logs_once_if_its_file_says_so_and_stays_the_same_cluster() {
+    for (line, logs_once) in [("", false), ("log_once = false", false), ("log_once = true", true)] {
+        let text = FILE.replace("flush_ms = 5", line);
+        let file = ClusterFile::parse(Path::new("cluster.toml"), text.clone()).unwrap();
+        assert_eq!(Tuning::default().or(file.tuning().unwrap()).settings().log_once, logs_once, "{line}");
+        assert_eq!(plan(&text).unwrap().cluster, plan(FILE).unwrap().cluster);
+    }
+    let refusal = plan(&FILE.replace("flush_ms = 5", "log_once = \"yes\"")).err().unwrap().to_string();
+    assert!(refusal.contains("line 4") && refusal.contains("boolean"), "{refusal}");
+}

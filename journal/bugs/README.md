@@ -14,7 +14,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A restored cluster that begins under a fast clock stops its schedules](restore-under-fast-clock.md) |
 | Crash | [A node that restarts with less memory loads more runs than fit](less-memory-at-restart.md) |
 | Crash | [A panic during a panic costs a node's restart](uncatchable-panics.md) |
-| Hang | [Under lasting faults, a shard's leader can step down again and again](leaders-change-under-lasting-faults.md) |
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
@@ -339,6 +338,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](signal-memory.md) |
 | Crash | [A node whose store fell behind grew without bound](store-falls-behind.md) |
 | Crash | [One value or one run ended a whole worker](worker-ends-over-one-value.md) |
+| Hang | [Under lasting faults, a shard's leader could step down again and again](leaders-change-under-lasting-faults.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
 | Hang | [A restart after an abort could wait for ever for the affinity monitor's lock](abort-waits-for-affinity-lock.md) |
 | Hang | [An awaited checkout never ended under Skylark's mixed workers](awaited-checkout-never-ends-in-mixed.md) |

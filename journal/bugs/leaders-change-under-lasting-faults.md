@@ -1,24 +1,39 @@
-# Under lasting faults, a shard's leader can step down again and again
+# Under lasting faults, a shard's leader could step down again and again
 
-**Open.** Hang. Nothing is lost: once all faults are mended, both seeds pass every checker, the audit and the final reading of tables and runs. Mending only one fault was not tried.
+**Mended.** Hang. Nothing was lost.
 
 ## How it showed
 
-Two of the 1,500 seeds of the sweeps with faults that are never mended ended with "a shard does not settle".
+Two of the 1,500 seeds of the sweeps with faults that are never mended ended with "a shard does not settle". Their causes differed.
 
-| seed | the shard | what happens |
+| seed | the shard | what happened |
 |---|---|---|
-| 451 of `NeverMended<Reshaped>` | Three voters, of which two have disks that take 0.67 and 0.82 s. The third's link to a node outside the shard is cut one way. | For 150 s, each leader of shard 2 is deposed after 0.4 to 11 s, and the next takes about 2 to 3 s to serve. All three lead in turn, and the slow ones too. Ten other shards keep changing leaders as well. |
-| 431 of `NeverMended<Moving>` | Four voters, in the middle of a move. One has a hung disk, and the link between two others is cut. A node outside the shard has a slow disk. | The fourth leads shard 1, steps down and wins again, at spans that double up to 32 s. The move does not end. The same node does so in shard 2, and the coordinator's shard keeps adding and dropping the slow node as a voter. |
+| 451 of `NeverMended<Reshaped>` | Three voters, of which two have disks that take 0.67 and 0.82 s. | For 150 s, each leader was deposed after 0.4 to 11 s, and the next took 2 to 3 s to serve. Ten other shards did the same. |
+| 431 of `NeverMended<Moving>` | Four voters, in the middle of a move. One has a hung disk, and the link between two others is cut. | The fourth, which is to leave, stepped down and won again, at spans that doubled up to 32 s. The move did not end. |
 
-## Cause
+We first guessed at a change to the copying of stores, which had only moved the seeds.
 
-Not found, and the two may differ. In the second, the leader seems to be the one that is to leave, and no other voter can gather a majority. The checker may then be wrong to demand an end, since it takes the hung disk's vote for possible.
+## The first: handovers for balance that anyone could win
 
-Both passed before [copies stopped yielding to a restarted voter](copy-yields-to-a-restarted-voter.md), which moved the seeds. Neither shard installs a copy in the last 100 s of its trouble, so we guess that both faults were there already. The traces do not prove it: in 431, shard 1 installs one at 61.1 s, just as its trouble begins.
-Whether the last release has them was not tried.
+The deposals fell on the coordinator's rounds: it was evening out the leaders. A vote took longer to save than an election may last, so the successor's term was spoilt, and any of the three won a later one.
+A failed handover earned a pause only if the *same* replica came back. Another winner had seen no failure, and obeyed the next order at once.
 
-## Test
+**The fix.** A new leader counts, in its log, how many leaders in a row were elected only after a term without a winner. From the second on, it ignores orders to hand over for balance for 2 s, and for twice as long after each further one, up to 32 s.
+No rule of voting changes. Handovers for health, for a stop and for a move are not held back.
 
-The sweeps `a_cluster_that_has_grown_does_with_lasting_faults_too` and `a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults` expect just this violation of those seeds, from any shard and for any cause. Only CI's 1,500 seeds reach them.
-The next change to the protocol will move the seeds. So script both in `crates/simulator/tests/scenarios` first.
+| option | why not |
+|---|---|
+| Count the failures in the coordinator | Its own shard changes leaders under the same faults, and it would forget. |
+| Give a handover's election more time | Then it would succeed. But only the slow disks know how long to wait, and a fixed wait would stall the shard for that long whenever a successor's disk hangs. |
+| Refuse while commits are slow | It misses a successor that alone is slow. An idle shard would also never learn that its disks are mended. |
+
+**What is left.** While such disks last, a shard that is out of place still stops for an election about every 35 s, until the right replica wins.
+
+## The second: the checker was wrong
+
+No other voter could gather three votes. And without the leader, the shard would have had no quorum, so the move *must* not end. The shard served between its tries, and `status` named the three.
+The checker excuses a leader that has no possible successor, but it counted the vote of a disk that saves nothing. It now judges a successor by the same rule as it judges a quorum.
+
+## Tests
+
+`scenarios/futile_handovers.rs` has both. With a successor whose syncs take 2 s, 18 to 23 leaders stepped down in two minutes, and now at most four do. The mutation `balance-at-any-price` takes the fix out.

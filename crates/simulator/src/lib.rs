@@ -34,6 +34,6 @@ pub use run::{
     FiveReplicas, LogOnlyFollowers, LoggedOnce, Moving, NeverMended, Overridden, Report, Reshaped, ShortTurns, Zoned,
     simulate, simulate_with_workers,
 };
-pub use sweep::{narration, sweep, sweep_with_open_bug};
+pub use sweep::{narration, sweep};
 pub use tidewater_protocol::{Request, Response, value};
 pub use workload::{Endings, Workload};

@@ -33,11 +33,6 @@ pub(crate) const LOG_ONCE: &str = "TIDEWATER_LOG_ONCE";
 /// | `TIDEWATER_LOG_ONCE` | `always` or `never`: whether each seed logs its chains once; by default, one in seven runs both ways |
 /// | `TIDEWATER_THREADS` | how many seeds run at once; by default, one on each core |
 pub fn sweep<W: Workload>(seeds: Range<u64>) -> Option<Coverage> {
-    sweep_with_open_bug::<W>(seeds, None)
-}
-
-/// Likewise, where one seed shows an open bug. If it is swept, it must have one violation, with these words.
-pub fn sweep_with_open_bug<W: Workload>(seeds: Range<u64>, bug: Option<(u64, &str)>) -> Option<Coverage> {
     let chosen = env::var("TIDEWATER_SEEDS").ok().map_or(seeds.clone(), |text| parse_seeds(&text));
     let (next, failures) = (AtomicU64::new(chosen.start), AtomicUsize::new(0));
     let work = || {
@@ -53,10 +48,7 @@ pub fn sweep_with_open_bug<W: Workload>(seeds: Range<u64>, bug: Option<(u64, &st
                 (false, true) => "seeds logged once",
                 (true, true) => "seeds logged once, with workers",
             });
-            if let Some((_, words)) = bug.filter(|&(it, _)| it == seed && mode == Mode::default()) {
-                let shows = matches!(&report.violations[..], [only] if only.to_string().contains(words));
-                assert!(shows, "seed {seed} no longer shows just its open bug: {:?}", report.violations);
-            } else if !report.violations.is_empty() {
+            if !report.violations.is_empty() {
                 failures.fetch_add(1, Relaxed);
                 report.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
                 failed.push((seed, mode));

@@ -230,6 +230,9 @@ impl Replica {
     }
 
     pub fn obey(&mut self, order: Order, context: &mut Context) {
+        if matches!(order, Order::HandOver { .. }) && !self.handover.may_even_out(context.now) {
+            return;
+        }
         let step = membership::step_for(order, self.consensus.members(), context);
         self.take_step(step, context);
     }

@@ -3,7 +3,7 @@
 //! The leader seals its last entry, takes no more work, and transfers once that has committed. So a handover loses nothing,
 //! and rolls nothing back.
 
-use super::{Replica, stopping::is_stopping};
+use super::{Replica, recovery::TERMS_SKIPPED, stopping::is_stopping};
 use crate::{HealthFault, Incarnation, Micros, NodeId, SECOND, context::Context, state_machine::Head};
 
 /// A handover that fails stops the shard for an election. The leader then serves this long before it tries again, and
@@ -20,6 +20,8 @@ pub struct Handover {
     handed_over: Option<Incarnation>,
     failures: u32,
     next_allowed: Micros,
+    /// When one may begin that only evens out the load.
+    next_for_balance: Micros,
 }
 
 impl Handover {
@@ -35,6 +37,14 @@ impl Handover {
         } else {
             (self.failures, self.next_allowed) = (0, 0);
         }
+        let doublings = contested_elections(head).checked_sub(2).filter(|_| !crate::mutant("balance-at-any-price"));
+        self.next_for_balance = now + doublings.map_or(0, |it| PAUSE_AFTER_FAILED_HANDOVER << it.min(MOST_DOUBLINGS));
+    }
+
+    /// Where a vote takes longer than an election may last, any replica can win in place of the successor. The winner
+    /// has seen no handover fail, and would pass the shard on at once. So the pause also goes by the log, which all share.
+    pub fn may_even_out(&self, now: Micros) -> bool {
+        now >= self.next_for_balance
     }
 
     /// How many handovers in a row have failed.
@@ -49,6 +59,13 @@ impl Handover {
     pub fn end(&mut self) {
         self.successor = None;
     }
+}
+
+/// How many of the shard's last leaders in a row were elected only after a term without a winner.
+fn contested_elections(head: &Head) -> u32 {
+    let terms = head.cuts.iter().map(|&(term, _)| term).chain([head.last.term]).rev();
+    let gaps = terms.clone().zip(terms.skip(1)).map(|(later, earlier)| later.saturating_sub(earlier));
+    gaps.take_while(|gap| (2..TERMS_SKIPPED.start).contains(gap)).count() as u32
 }
 
 impl Replica {

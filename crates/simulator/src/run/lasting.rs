@@ -264,11 +264,9 @@ impl<W: Workload> Run<W> {
         let is_explained = |shard: &ShardStatus| {
             let Some(leader) = shard.leader.filter(|_| shard.stalled_for.is_none()) else { return false };
             let is_faulty = |node: NodeId| self.lasting.nodes.contains_key(&node);
-            // A leader that is being replaced must hand over first, and needs a successor that a majority can hear.
-            let can_be_elected = |&voter: &NodeId| {
-                let linked = shard.replicas.iter().filter(|&&other| self.lasting.are_linked(voter, other));
-                voter != leader && 2 * linked.count() > shard.replicas.len()
-            };
+            // A leader that is being replaced must hand over first, and needs a successor for which a quorum can vote.
+            let can_vote = Vec::from_iter(shard.replicas.iter().copied().filter(|&it| self.lasting.can_save(it)));
+            let can_be_elected = |&voter: &NodeId| voter != leader && self.can_lead(voter, &shard.replicas, &can_vote);
             let has_no_successor = shard.replicas.len().is_multiple_of(2) && !shard.replicas.iter().any(can_be_elected);
             let is_reason = |&node: &NodeId| {
                 let is_cut_from = |&other: &NodeId| !self.lasting.are_linked(node, other);

@@ -23,22 +23,23 @@ impl<W: Workload> Run<W> {
         true
     }
 
+    /// Whether this voter is linked to a quorum, of those that are `left`.
+    pub(super) fn can_lead(&self, leader: NodeId, voters: &[NodeId], left: &[NodeId]) -> bool {
+        let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
+        // Where two voters are on one machine, half of all are enough if neither is among them.
+        let is_alone = |node: &&NodeId| voters.iter().filter(|it| machine(it) == machine(node)).count() == 1;
+        let apart = voters.iter().filter(is_alone);
+        let follows = |node: &&NodeId| left.contains(node) && self.lasting.are_linked(leader, **node);
+        left.contains(&leader)
+            && (voters.iter().filter(follows).count() > voters.len() / 2
+                || (apart.clone().count() + 2 == voters.len() && apart.filter(follows).count() >= voters.len() / 2))
+    }
+
     /// The nodes among which something must be mended, if the shard has no quorum.
     fn obstacles_to(&self, shard: ShardId) -> Option<Vec<NodeId>> {
         let (lasting, roster) = (&self.lasting, self.cluster.roster(shard));
         let voters = roster.voters.clone();
-        let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
-        // Where two voters are on one machine, half of all are enough if neither is among them.
-        let is_alone = |node: &&NodeId| voters.iter().filter(|it| machine(it) == machine(node)).count() == 1;
-        let apart: Vec<&NodeId> = voters.iter().filter(is_alone).collect();
-        let can_elect = |voters_left: &[NodeId]| {
-            voters_left.iter().filter(|it| voters.contains(it)).any(|&leader| {
-                let follows = |node: &NodeId| voters_left.contains(node) && lasting.are_linked(leader, *node);
-                voters.iter().filter(|it| follows(it)).count() > voters.len() / 2
-                    || (apart.len() + 2 == voters.len()
-                        && apart.iter().filter(|it| follows(it)).count() >= voters.len() / 2)
-            })
-        };
+        let can_elect = |voters_left: &[NodeId]| voters.iter().any(|&it| self.can_lead(it, &voters, voters_left));
         let may_vote = |node: &NodeId| lasting.can_save(*node) && lasting.trusted.contains(&(shard, *node));
         if can_elect(&voters.iter().copied().filter(may_vote).collect::<Vec<_>>()) {
             return None;

@@ -12,7 +12,7 @@ mod releases;
 use tidewater_simulator::{
     Moving, Narration, NeverMended, Overridden, Reshaped, ShortTurns,
     generated::{Generated, GeneratedRepairs},
-    simulate, sweep, sweep_with_open_bug,
+    simulate, sweep,
 };
 
 #[test]
@@ -112,8 +112,7 @@ fn a_quorum_is_enough_though_the_other_faults_last() {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_cluster_that_has_grown_does_with_lasting_faults_too() {
-    // Known issue: journal/bugs/leaders-change-under-lasting-faults.md
-    sweep_with_open_bug::<NeverMended<Reshaped<Generated>>>(0..30, Some((451, "a shard does not settle")));
+    sweep::<NeverMended<Reshaped<Generated>>>(0..30);
 }
 
 #[test]
@@ -127,8 +126,7 @@ fn a_shard_that_is_always_on_the_move_keeps_every_promise() {
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults() {
     sweep::<Overridden<Moving<Generated>>>(0..5);
-    // Known issue: journal/bugs/leaders-change-under-lasting-faults.md
-    sweep_with_open_bug::<NeverMended<Moving<Generated>>>(0..5, Some((431, "a shard does not settle")));
+    sweep::<NeverMended<Moving<Generated>>>(0..5);
 }
 
 #[test]

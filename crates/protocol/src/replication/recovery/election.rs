@@ -31,7 +31,7 @@ use crate::{
 /// How far a recovery election's term lies above all known ones. If too many disks are old, they may all have forgotten
 /// some terms. Were one used again, nothing would tell its two logs apart, and their [`divergence`](super::divergence)
 /// would go unseen.
-const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
+pub const TERMS_SKIPPED: Range<Incarnation> = 100..1_000;
 /// A shard's first term is drawn from these, and is the identity of its bootstrap. So no two lives of a shard share an
 /// entry's id or a run's, whether the second follows a restore, or folders that were emptied.
 const FIRST_TERMS: Range<Incarnation> = 1 << 28..1 << 35;

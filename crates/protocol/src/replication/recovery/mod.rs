@@ -24,6 +24,7 @@ mod preservation;
 mod rejoin;
 mod stall;
 
+pub(super) use self::election::TERMS_SKIPPED;
 pub use self::{
     acknowledgements::Acknowledgements, commit_probe::CommitProbe, overrides::Overrides, preservation::OVERRIDDEN,
     rejoin::Next,

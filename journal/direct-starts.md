@@ -7,7 +7,7 @@ It was built, and saves about 5. **Both budgets are still missed:** the ingress 
 
 | part | before | now |
 |---|---|---|
-| a start over HTTP/2 | a task, the server's layers, and a body that is polled | [`Routes::start`](../docs/reference/http.md#a-short-cut-for-starts): the connection posts it, and keeps one small future in a slab |
+| a start over HTTP/2 | a task, the server's layers, and a body that is polled | [`Routes::start`](../docs/coding/rust-routes.md#a-short-cut-for-starts): the connection posts it, and keeps one small future in a slab |
 | a start over HTTP/1.1 | hyper, and the same layers | `httparse`, one read and one write. hyper keeps every other request, and the two pass the connection back and forth |
 | the memory budget | two updates under a lock for each request | a reference count, reported once a turn |
 | a connection's turn | polled its timer and two notifications | polls each only after it was woken |

@@ -150,7 +150,7 @@ The tools that build and open old releases still name them by commit.
   `Application::remote` moves a linked service to workers, with its rows. `services` lists all services.
 - A worker with a core to itself can [poll](../docs/operating/workers.md#latency), which shortens its round trips. `Handler::slow` and `Handler::reading_outside` let a Rust handler [block in a worker](../docs/operating/workers.md#handlers-in-rust).
 - In Rust, [`HttpClient`](../docs/reference/http.md#choosing-an-ingress) reaches a cluster from any program, and `Elsewhere` names another program's step. The Rust SDK is now the crate `tidewater-sdk`, which applications still use through `tidewater`.
-- [The worker protocol](../docs/reference/worker-protocol.md) is documented, and [one conformance suite](../sdks/conformance/README.md) covers all three languages.
+- [The worker protocol](../sdks/protocol/PROTOCOL.md) is documented, and [one conformance suite](../sdks/conformance/README.md) covers all three languages.
 - The simulator has workers, which it kills, pauses and replaces. Set `Workload::RUNS_IN_WORKERS` to have a sweep run one seed in ten again with them.
 
 ### Workflows
@@ -188,7 +188,7 @@ The tools that build and open old releases still name them by commit.
 - **Failing calls, and stuck and paused runs,** show in the log, `status`, `GET /v1/trouble` and the metrics. `Unclear::because(error)` gives a failing call's cause. `deploy/prometheus/alerts.yml` has alert rules.
 - `incidents` gives [one line for each incident](../docs/operating/console.md#incidents). A timeline names the steps that it lacks after a failover.
 - `workflows signal` sends a signal as the operator. Every operator's command to a run is logged.
-- **Traces go through OpenTelemetry's SDK,** and obey [its variables](../docs/operating/runbook.md#environment-variables): protobuf, TLS, credentials, samplers and resource attributes.
+- **Traces go through OpenTelemetry's SDK,** and obey [its variables](../docs/reference/commands.md#environment-variables): protobuf, TLS, credentials, samplers and resource attributes.
 
 ### Surviving faults
 

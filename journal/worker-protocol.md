@@ -1,7 +1,7 @@
 # The worker protocol
 
 **The problem.** Services had to be Rust functions in the nodes' own binary. Teams need them as programs of their own, in other languages, without giving up exact rollback or the 15 ms.
-[The protocol](../docs/reference/worker-protocol.md) was written first, with [example conversations](../sdks/protocol/README.md), so that the node and the SDKs can be built apart. The node's side is not built. Everything below about
+[The protocol](../sdks/protocol/PROTOCOL.md) was written first, with [example conversations](../sdks/protocol/README.md), so that the node and the SDKs can be built apart. The node's side is not built. Everything below about
 the node comes from reading its code, or from a throwaway trial that ran Skylark's checkout through Python and Node workers.
 
 ## Guarding a key

@@ -7,7 +7,7 @@ Found by [an independent test of sliced replays](../finds/slices-and-room.md). I
 ## How it showed
 
 Two workers were killed during a replay of 3 s, so the next one ran it alone. Another run waited for its turn, and then ended the worker. After that had happened twice, the sound run was paused:
-"`app/audit` keeps killing or hanging its worker". [The protocol](../../docs/reference/worker-protocol.md) promises that a harmful request's neighbours are not blamed. Nothing was lost.
+"`app/audit` keeps killing or hanging its worker". [The protocol](../../sdks/protocol/PROTOCOL.md) promises that a harmful request's neighbours are not blamed. Nothing was lost.
 
 ## Cause
 

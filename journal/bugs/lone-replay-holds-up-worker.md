@@ -10,12 +10,12 @@ A worker was killed during a replay of 40 s, and so was its successor. The third
 
 ## Cause
 
-A request that was open at two deaths is [sent again alone](../../docs/reference/worker-protocol.md), to find out whether it kills workers. The worker refused all other work until that request's reply.
+A request that was open at two deaths is [sent again alone](../../sdks/protocol/PROTOCOL.md), to find out whether it kills workers. The worker refused all other work until that request's reply.
 A replay is one request, however long it is. A long one is also the likeliest to be open when workers die of something else.
 
 ## Fix
 
-The replay [takes turns](../../docs/reference/worker-protocol.md#a-long-replay-takes-turns) with other work, and the worker says whose turn it is, so that blame stays exact. That is version 2 of the worker protocol.
+The replay [takes turns](../../sdks/protocol/PROTOCOL.md#a-long-replay-takes-turns) with other work, and the worker says whose turn it is, so that blame stays exact. That is version 2 of the worker protocol.
 The node keeps the time, in `workers/turns.rs`. The SDKs only obey.
 
 | rule | without it |

@@ -51,7 +51,7 @@ The two cases of `reviews` need Debian's `postgresql`. A bare `.ts` file is in `
 - **Cause:** the open transaction keeps the product's row of `ratings`, and four waiters take the sound worker's whole pool (`reviews.py:13`). **Fix:** set `idle_in_transaction_session_timeout` and `lock_timeout`.
 
 ### 8. many-rows-never-end (hang): `http/many_rows_never_end.py`
-- **Promise** (P288; `docs/reference/worker-protocol.md`): a `Program` serves its handlers "unchanged", and a step may make 10,000 reads.
+- **Promise** (P288; `sdks/protocol/PROTOCOL.md`): a `Program` serves its handlers "unchanged", and a step may make 10,000 reads.
 - **Trigger:** a Rust worker's handler adds one to each of 4,000 rows. Linked, that takes under 0.1 s. **Got** no end in 40 s, and after two minutes (`--long`, once) a run paused for passing its time limit. 2,000 rows take 5 to 10 s.
 - **Cause:** each read runs the handler again (`sdks/rust/src/worker_core/state_view.rs:180`), and each `get` searches all writes (`:210`), which is cubic. **Fix:** move a step to a thread after a few passes.
 

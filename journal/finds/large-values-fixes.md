@@ -5,7 +5,7 @@ An independent test of the fixes for [large values](large-values.md), on real pr
 ## 1. A step whose read is held back is paused for passing its time limit
 
 - **Kind:** hang. It is a regression, and was never released.
-- **Promise:** docs/reference/worker-protocol.md: the wait of a read "does not count toward a step's limit".
+- **Promise:** sdks/protocol/PROTOCOL.md: the wait of a read "does not count toward a step's limit".
 - **Trigger:** no fault. 120 clients keep sending a query that reads a row of 900 KB, and the worker's frames take 40 ms to reach the nodes. A step with a limit of a second reads one small row.
 - **Got:** the step's run is paused for ten minutes: the step "keeps passing its time limit".
 - **Cause and fix:** see [its page](../bugs/held-read-passes-time-limit.md). A unit test stands for the script.

@@ -50,7 +50,7 @@ None needs a crash. `A/` is `sdks/rust/src/application/`, a bare `.py` file is i
 ## Wrong answers
 
 ### 7. A schema's default is shared by all keys, so one customer's data is stored in another's row (wrong): `workers/default-is-shared.py`
-- **Promise:** `docs/reference/worker-protocol.md`, Values: "A value is copied when it is written and read. Changing it afterwards changes nothing." "A handler sees only the rows of the key that its step was sent to".
+- **Promise:** `sdks/protocol/PROTOCOL.md`, Values: "A value is copied when it is written and read. Changing it afterwards changes nothing." "A handler sees only the rows of the key that its step was sent to".
 - **Trigger:** a deploy adds `wallet: z.object({ cards: z.array(…) }).default({ cards: [] })`. A handler gets the row, pushes a card, and sets it.
 - **Got** Bob's stored row with Ada's card and his own, also under a new worker. A default that is a function does right.
 - **Cause:** `sdks/typescript/src/state.ts`, `get`, copies *before* the schema runs, and Zod copies only a default's top level. Inputs, results and signals go through the same `read` (not run). **Fix:** also copy what the schema gives.

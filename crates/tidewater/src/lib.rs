@@ -120,8 +120,8 @@ struct Values;
 struct OutsideCalls;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/reference/http.md")]
-struct Http;
+#[doc = include_str!("../../../docs/coding/rust-routes.md")]
+struct OwnRoutes;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/operating/history.md")]

@@ -55,7 +55,7 @@ impl NodeArgs {
 /// On SIGTERM or SIGINT the node first hands over what it leads, finishes its outside calls, and answers the requests
 /// that it has taken in.
 ///
-/// It logs to standard error. `docs/operating/runbook.md` lists the environment variables that shape its logs and traces.
+/// It logs to standard error. `docs/reference/commands.md` lists the environment variables that shape its logs and traces.
 pub fn run_node<R: Routes>(
     args: &NodeArgs,
     application: Application,

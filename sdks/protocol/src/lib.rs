@@ -1,4 +1,4 @@
-//! The frames of the worker protocol, with no I/O. `docs/reference/worker-protocol.md` says what each message and field means.
+//! The frames of the worker protocol, with no I/O. `sdks/protocol/PROTOCOL.md` says what each message and field means.
 //!
 //! A decoded message borrows from its frame, and an application's values stay the bytes that they were sent as. Decoding
 //! checks a message's form. Whether it fits the conversation is for the node or the worker to say.

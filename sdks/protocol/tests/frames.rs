@@ -58,7 +58,7 @@ fn the_handshake_is_written_as_it_was_read() {
     assert_written_as_read::<ToWorker>(r#"["refused", "wrong token", true]"#);
     assert_written_as_read::<ToWorker>(r#"["endpoints", [{"name": "m0/1", "address": "10.0.0.2:7300"}]]"#);
 
-    let guide = include_str!("../../../docs/reference/worker-protocol.md");
+    let guide = include_str!("../PROTOCOL.md");
     let (_, manifest) = guide.split_once("### The manifest\n\n```json").unwrap();
     assert_written_as_read::<ToNode>(&format!(r#"["manifest", {}]"#, manifest.split_once("```").unwrap().0));
 }

@@ -1,7 +1,7 @@
 //! The workers that are connected to one thread, and the requests that its leaders have for them.
 //!
 //! A leader encodes a request once, and gets a [`Ticket`] for it. This registry then finds a worker that answers, and gives the
-//! leader a [`Reply`]. `docs/reference/worker-protocol.md` has the conversation.
+//! leader a [`Reply`]. `sdks/protocol/PROTOCOL.md` has the conversation.
 //!
 //! - `sending` is what a leader can ask, and `receiving` turns a worker's frames into replies.
 //! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.

@@ -1,7 +1,7 @@
 //! How an application serves HTTP.
 //!
 //! The library answers `/v1/cluster`, `/v1/recoveries`, `/v1/counters`, `/v1/runs`, `/v1/cluster/…`, `/v1/machines/…`
-//! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/operating/runbook.md` lists. It also serves what
+//! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/reference/commands.md` lists. It also serves what
 //! workers expose. Every other request goes to the application's [`Routes`], which must check the [`Token`] themselves, unless
 //! [`Program::routes`](crate::Program::routes) has added them. An
 //! [`Api`] makes such routes for chosen workflows.

@@ -1,4 +1,4 @@
-//! A worker's side of `docs/reference/worker-protocol.md`, with no socket, clock or thread. It serves an ordinary [`Application`].
+//! A worker's side of `sdks/protocol/PROTOCOL.md`, with no socket, clock or thread. It serves an ordinary [`Application`].
 //!
 //! The host dials, gives each connection's bytes to its [`WorkerCore`], writes what comes out, and runs the jobs: outside
 //! calls, and handlers that are declared slow. Other handlers run at once, on the host's thread.

@@ -58,6 +58,7 @@ pub struct LocalCluster {
     pids: BTreeMap<String, u32>,
     /// What `up` had in its environment, for the nodes that are restarted.
     variables: Vec<(String, String)>,
+    cores: Option<String>,
     // In the order in which they must go.
     restarted: BTreeMap<String, Guarded>,
     _up: Guarded,
@@ -94,7 +95,8 @@ impl LocalCluster {
         let client = Client::new(&target.cluster)?;
         let pids = target.cluster.nodes.iter().map(|node| (node.name.clone(), node.pid)).collect();
         let variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        let cluster = LocalCluster { target, client, pids, variables, restarted: BTreeMap::new(), _up: up, folder };
+        let (cores, restarted) = (process::cores_of(std::process::id()), BTreeMap::new());
+        let cluster = LocalCluster { target, client, pids, variables, cores, restarted, _up: up, folder };
         ensure!(cluster.client.await_view(ClusterView::is_healthy).await, "the new cluster never became whole");
         Ok(cluster)
     }
@@ -146,7 +148,7 @@ impl LocalCluster {
 
     pub fn restart(&mut self, names: &[String]) -> Result<()> {
         for name in names {
-            let words = &self.node(name).command;
+            let words = [&self.confinement()[..], &self.node(name).command].concat();
             let mut command = Command::new(&words[0]);
             command.args(&words[1..]).envs(self.variables.iter().cloned());
             let child = spawn(command, &self.logs().join(format!("{name}.log")))?;
@@ -154,6 +156,13 @@ impl LocalCluster {
             self.restarted.insert(name.clone(), Guarded::new(child, Signal::KILL));
         }
         Ok(())
+    }
+
+    /// What to put before a node's command, if this process has since moved to other cores than `up` has.
+    fn confinement(&self) -> Vec<String> {
+        let cores = process::cores_of(std::process::id());
+        let others = self.cores.iter().filter(|&it| Some(it) != cores.as_ref());
+        others.flat_map(|list| ["taskset", "--cpu-list", list].map(String::from)).collect()
     }
 
     /// An empty list mends the gateway.

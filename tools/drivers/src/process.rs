@@ -109,3 +109,8 @@ pub fn status_field(pid: u32, field: &str) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     Some(status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.into())
 }
+
+/// The cores that the process may use, as `taskset` takes them.
+pub fn cores_of(pid: u32) -> Option<String> {
+    status_field(pid, "Cpus_allowed_list:")
+}

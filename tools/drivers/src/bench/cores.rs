@@ -61,7 +61,7 @@ impl Drop for Hogs {
 }
 
 fn allowed(pid: u32) -> Result<Vec<usize>> {
-    let list = process::status_field(pid, "Cpus_allowed_list:").context("only Linux tells a process's cores")?;
+    let list = process::cores_of(pid).context("only Linux tells a process's cores")?;
     let mut cores = vec![];
     for span in list.split(',') {
         let (first, last) = span.split_once('-').unwrap_or((span, span));

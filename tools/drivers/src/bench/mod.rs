@@ -6,6 +6,7 @@ mod figures;
 mod overhead;
 mod overload;
 mod plots;
+mod retry_storm;
 mod rows;
 mod runner;
 mod scale;
@@ -18,6 +19,7 @@ use clap::ValueEnum;
 
 use self::{rows::Row, runner::Bench};
 use super::{
+    load::Retries,
     local_cluster::Scratch,
     options::{self, write_json},
 };
@@ -53,6 +55,12 @@ pub struct BenchArgs {
     /// The faults for the faults row [default: all]. It has six machines, unless `-- --machines N` says otherwise
     #[arg(long, value_delimiter = ',')]
     faults: Vec<faults::Fault>,
+    /// In the faults row, check answers and charges, but do not read the books
+    #[arg(long)]
+    answers_only: bool,
+    /// The emptied node of the faults row holds this many seconds of the main rate. They are sent at --peak-rate, if given
+    #[arg(long, default_value = "600", value_parser = options::seconds)]
+    fill_seconds: Duration,
     /// As for `up` [default: what `up` picks for this host]
     #[arg(long)]
     shards: Option<String>,
@@ -67,6 +75,8 @@ pub struct BenchArgs {
     /// Further arguments for every `up`
     #[arg(last = true)]
     up: Vec<String>,
+    #[command(flatten, next_help_heading = "Clients, except in the overload rows")]
+    retries: Retries,
 }
 
 pub async fn bench(args: BenchArgs) -> Result<()> {

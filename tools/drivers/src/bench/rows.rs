@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::{
     faults,
     figures::{Limit, Measured},
-    overhead, overload,
+    overhead, overload, retry_storm,
     runner::Bench,
     scale,
 };
@@ -57,6 +57,8 @@ pub enum Row {
     Overload,
     /// The same with 400 instances, on 12 machines and on 80
     OverloadMany,
+    /// Three times the highest rate for 10 s, from clients that try every second until they are answered
+    RetryStorm,
     /// A machine is lost at 80% of the highest rate
     MachineLost,
     /// The hot seat-hold shard alone is starved of CPU, or stopped
@@ -101,6 +103,7 @@ impl Row {
             Row::Sweep => sweep(bench).await,
             Row::Overload => overload::surge(bench).await,
             Row::OverloadMany => overload::surge_on_many(bench).await,
+            Row::RetryStorm => retry_storm::measure(bench).await,
             Row::MachineLost => overload::machine_lost(bench).await,
             Row::OneShard => overload::one_shard(bench).await,
             Row::SlowGateway => overload::slow_gateway(bench).await,

@@ -46,7 +46,7 @@ impl Bench<'_> {
     }
 
     pub fn plan_for(&self, rate: f64, length: Duration) -> Plan {
-        Plan { warm_up: self.args.warm_up, ..Plan::new(rate, length) }
+        Plan { warm_up: self.args.warm_up, retries: self.args.retries, ..Plan::new(rate, length) }
     }
 
     pub async fn steady(&mut self, name: &str, arguments: &[&str], plan: Plan) -> Result<Report> {
@@ -80,9 +80,18 @@ impl Bench<'_> {
 
     /// Also gives all the arguments that `up` got.
     pub async fn start(&self, arguments: &[&str]) -> Result<(LocalCluster, Vec<String>)> {
+        self.start_with(arguments, &[]).await
+    }
+
+    /// The same, with more variables in the environment.
+    pub async fn start_with(
+        &self,
+        arguments: &[&str],
+        variables: &[(&str, &str)],
+    ) -> Result<(LocalCluster, Vec<String>)> {
         let all = self.all_arguments(arguments);
         self.partition.iter().try_for_each(Partition::join_cluster)?;
-        let cluster = LocalCluster::start(&self.results.scratch, &all).await?;
+        let cluster = LocalCluster::start_with(&self.results.scratch, &all, variables).await?;
         if let Some(partition) = &self.partition {
             let gateway = process::find_by_argument(&cluster.target.gateway_log);
             gateway.into_iter().chain([std::process::id()]).try_for_each(|pid| partition.make_driver(pid))?;

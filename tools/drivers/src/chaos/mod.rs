@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-pub use self::sandbox::Sandbox;
+pub use self::{sandbox::Sandbox, schedules::empty_disk};
 use self::{schedules::Schedule, stage::Stage, trial::Trial};
 use super::{
     check::{

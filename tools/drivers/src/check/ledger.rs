@@ -1,7 +1,7 @@
 //! How each checkout ended, in a few bytes, and the checks that an answer must pass by itself.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash},
     sync::{
         Arc,
@@ -9,6 +9,7 @@ use std::{
     },
 };
 
+use compact_str::CompactString;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tidewater::{grown_shard_number, shared_instance_number};
@@ -26,6 +27,8 @@ pub struct Ledger {
     pub findings: Findings,
     endings: Vec<Mutex<Option<Ending>>>,
     checkouts: AtomicUsize,
+    /// The instances of each checkout that was rolled back.
+    rewound: Mutex<BTreeMap<usize, Vec<CompactString>>>,
     /// The shards that answers have named beyond those that the cluster began with. `None` if it must not grow.
     later_shards: Option<Mutex<BTreeSet<(Role, usize)>>>,
     /// The roles that share shards, whose keys a split divides by other bits.
@@ -79,6 +82,7 @@ impl Ledger {
             findings: Findings::default(),
             endings,
             checkouts: checkouts.into(),
+            rewound: Mutex::default(),
             later_shards: None,
             sharing: BTreeSet::new(),
         }
@@ -143,10 +147,18 @@ impl Ledger {
         require(self.names_shards(reply, order, ending), Rule::RightShards);
         require(self.is_possible(ending.failure, order), Rule::JustifiedFailure);
 
+        if ending.rewound {
+            self.rewound.lock().insert(number, reply.shards.clone());
+        }
         let mut entry = self.endings[number].lock();
         let first = entry.get_or_insert(ending);
         first.rewound |= ending.rewound;
         require(*first == Ending { rewound: first.rewound, ..ending }, Rule::OneOutcome);
+    }
+
+    pub fn rewound_outside(&self, instances: &[String]) -> usize {
+        let is_outside = |own: &&Vec<CompactString>| !own.iter().any(|it| instances.iter().any(|other| it == other));
+        self.rewound.lock().values().filter(is_outside).count()
     }
 
     /// The share of checkouts that ended as `payment_unresolved` is bounded, unless the gateway was at fault.

@@ -203,6 +203,11 @@ impl<'a> Run<'a> {
         self.traffic.tally_of_some(warm_up + span.start..warm_up + span.end, is_counted)
     }
 
+    /// How many checkouts were rolled back, though they had no step on any of these instances.
+    pub fn rewound_outside(&self, instances: &[String]) -> usize {
+        self.traffic.ledger.rewound_outside(instances)
+    }
+
     /// How long after `moment` the first charge came of a hot-shard checkout that was due after it.
     pub fn hot_shard_stall(&self, moment: Duration) -> Option<Duration> {
         let Traffic { timetable, ledger, .. } = &*self.traffic;

@@ -18,6 +18,9 @@ pub const AFTERMATH: Duration = Duration::from_secs(2);
 /// A checkout that was due this long before a fault may still have been on its way.
 const UNDER_WAY: Duration = Duration::from_millis(100);
 
+/// The checkouts of so long a span pass every shard, at the main rate.
+const SAMPLE: Duration = Duration::from_millis(10);
+
 /// *Late* is over 15 ms to the gateway, or never.
 #[derive(Serialize)]
 pub struct Cost {
@@ -30,10 +33,19 @@ pub struct Cost {
     pub late_anyway: u64,
     /// In the rest of the run, when the machine takes its leaders back.
     pub late_afterwards: u64,
+    /// At their first attempt.
     pub refused: u64,
     /// Of all clients, in the whole run.
     pub unresolved: u64,
     pub to_gateway: Percentiles,
+    /// The same with the clients of the harmed ingresses.
+    pub all_to_gateway: Percentiles,
+    /// Milliseconds from the first harm until the checkouts of the next hundredth of a second had all been charged.
+    pub first_served: Option<f64>,
+    /// In the whole run.
+    pub rewound: u64,
+    /// For a single kill: those of them that had no step on a shard which the dead machine led.
+    pub rewound_elsewhere: Option<usize>,
     /// Milliseconds from the death of a second replica to the next charge on its shard.
     pub serves_again: Option<f64>,
     /// For each death, the milliseconds until the checkouts of the next tenth of a second had all been charged.
@@ -67,7 +79,7 @@ impl Cost {
             let at = start.as_secs_f64() - record.span.start.as_secs_f64();
             (at, tally(start..start + BUCKET).to_gateway.all.percentiles())
         };
-        let failed = run.tally(Duration::ZERO..length).counts.failed;
+        let whole = run.tally(Duration::ZERO..length).counts;
         let millis = |time: Duration| 1e3 * time.as_secs_f64();
         Cost {
             name,
@@ -76,9 +88,13 @@ impl Cost {
             late,
             late_anyway: late_before * during.counts.sent / before.counts.sent.max(1),
             late_afterwards,
-            refused: during.counts.refused,
-            unresolved: failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0),
+            refused: during.counts.deferred,
+            unresolved: whole.failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0),
             to_gateway: during.to_gateway.all.percentiles(),
+            all_to_gateway: run.tally(charged.clone()).to_gateway.all.percentiles(),
+            first_served: run.last_charge_of(record.span.start..record.span.start + SAMPLE).map(millis),
+            rewound: whole.rewound,
+            rewound_elsewhere: record.led_by_the_dead.as_ref().map(|led| run.rewound_outside(led)),
             serves_again: record.second_death.and_then(|at| run.hot_shard_stall(at)).map(millis),
             all_served: record.deaths.iter().map(|&at| run.last_charge_of(at..at + BUCKET).map(millis)).collect(),
             changes_of_leader: 0,

@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{chaos::Sandbox, local_cluster::LocalCluster};
+use crate::{
+    chaos::{Sandbox, empty_disk},
+    local_cluster::LocalCluster,
+};
 
 /// A starved machine runs for a fifth of each such period, which is the kernel's usual one for a CPU quota.
 const QUOTA_PERIOD: Duration = Duration::from_millis(100);
@@ -14,6 +17,8 @@ const QUOTA_PERIOD: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
     Kill,
+    /// Killed, and started again with nothing on its disk.
+    Empty,
     Freeze,
     CutOff,
     /// It hears nothing, and is still heard.
@@ -32,7 +37,8 @@ pub struct Patient<'a> {
 }
 
 impl Harm {
-    pub const ALL: [Harm; 8] =
+    pub const OUTAGES: [Harm; 4] = [Harm::Kill, Harm::Freeze, Harm::CutOff, Harm::Empty];
+    pub const KEEPING_DATA: [Harm; 8] =
         [Harm::Kill, Harm::Freeze, Harm::CutOff, Harm::Deafen, Harm::Starve, Harm::SlowSyncs, Harm::Delay, Harm::Loss];
 
     pub fn needs_sandbox(self) -> bool {
@@ -61,8 +67,11 @@ impl Patient<'_> {
         let inward = format!("ip daddr {address} ip saddr {others}");
         let both_ways = [format!("ip saddr {address} ip daddr {others}"), inward.clone()];
         match harm {
-            Harm::Kill => {
+            Harm::Kill | Harm::Empty => {
                 self.cluster.kill(nodes).await;
+                for node in nodes.iter().filter(|_| harm == Harm::Empty) {
+                    empty_disk(&self.cluster.node(node).data)?;
+                }
                 sleep_until(ends).await;
                 self.cluster.restart(nodes)?;
             }

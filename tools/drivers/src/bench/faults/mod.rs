@@ -11,13 +11,18 @@ use std::{collections::BTreeSet, os::unix::process::CommandExt, time::Duration};
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
-use self::{cost::AFTERMATH, harm::Patient};
+use self::{cost::AFTERMATH, harm::Patient, story::REBUILD};
 pub use self::{cost::Cost, story::Fault};
 use super::{
     figures::{Limit, Measured, Results},
     runner::Bench,
 };
-use crate::{chaos::Sandbox, contract::ClusterView, load::Run, local_cluster::LocalCluster};
+use crate::{
+    chaos::Sandbox,
+    contract::ClusterView,
+    load::{Plan, Run},
+    local_cluster::LocalCluster,
+};
 
 /// Measured before the fault, and after its aftermath. The latter is long enough for the leaders to return.
 const BEFORE: Duration = Duration::from_secs(2);
@@ -47,7 +52,7 @@ pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
         }
         let cost = run_through(fault, name, bench).await?;
         println!("{cost}");
-        add_figures(fault, &cost, &mut bench.results);
+        add_figures(fault, &cost, bench.args.retries.leave_silent, &mut bench.results);
         bench.results.faults.push(cost);
     }
     Ok(())
@@ -56,17 +61,20 @@ pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
 async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Result<Cost> {
     let flag = |word: &str| word.split('=').next().map(str::to_owned);
     let is_open = |default: &&str| bench.args.up.iter().all(|given| flag(given) != flag(default));
-    let arguments =
-        bench.all_arguments(&Vec::from_iter(["--machines=6"].into_iter().chain(fault.layout()).filter(is_open)));
+    let defaults = Vec::from_iter(["--machines=6"].into_iter().chain(fault.layout()).filter(is_open));
     let faults = tempfile::tempdir()?;
     let variables = [("TIDEWATER_FAULT_FOLDER", &*faults.path().to_string_lossy())];
-    let cluster = LocalCluster::start_with(&bench.results.scratch, &arguments, &variables).await?;
+    let (cluster, arguments) = bench.start_with(&defaults, &variables).await?;
+    if fault == Fault::Emptied {
+        fill(&cluster, bench).await?;
+    }
     let (target, before) = (cluster.target.clone(), cluster.client.first_view().await?);
     let machines: BTreeSet<_> = cluster.nodes().iter().map(|node| &node.machine).collect();
     let length = BEFORE + fault.length(machines.len()) + AFTERMATH + AFTERWARDS;
 
     let mut patient = Patient { cluster, fault_folder: faults.path(), sandbox: bench.sandbox.as_ref() };
-    let run = Run::prepare(&target, bench.plan_for(bench.results.rate, length)).await?;
+    let plan = Plan { answers_only: bench.args.answers_only, ..bench.plan_for(bench.results.rate, length) };
+    let run = Run::prepare(&target, plan).await?;
     let play = async {
         tokio::time::sleep_until((run.warm_up_ends() + BEFORE).into()).await;
         fault.play(&mut patient, run.warm_up_ends()).await
@@ -81,8 +89,24 @@ async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Resul
     }
     let sent_elsewhere = Some(report.sent_elsewhere as f64);
     bench.results.add(format!("{name}: 503s that sent a client elsewhere"), sent_elsewhere, "", Limit::None);
+    if fault == Fault::Emptied {
+        let (seconds, limit) = (record.rebuilt_in.map(|it| it.as_secs_f64()), Limit::AtMost(REBUILD.as_secs_f64()));
+        bench.results.add(format!("{name}: whole again after"), seconds, "s", limit);
+    } else if fault == Fault::Outages {
+        bench.results.add(format!("{name}: disks emptied"), record.emptied as f64, "", Limit::None);
+    }
     bench.results.runs.push(Measured { name, arguments, report, crash: None });
     Ok(cost)
+}
+
+async fn fill(cluster: &LocalCluster, bench: &mut Bench<'_>) -> Result<()> {
+    let rate = bench.peak_rate.unwrap_or(bench.results.rate);
+    let length = bench.args.fill_seconds.mul_f64(bench.results.rate / rate);
+    let plan = Plan { answers_only: true, warm_up: Duration::ZERO, ..bench.plan_for(rate, length) };
+    let report = Run::prepare(&cluster.target, plan).await?.measure().await?;
+    bench.results.add("emptied: checkouts before it", report.counts.answered() as f64, "", Limit::None);
+    bench.results.runs.push(Measured { name: "filling".into(), arguments: vec![], report, crash: None });
+    Ok(())
 }
 
 /// A shard that restarts after losing its quorum skips a hundred incarnations or more, and that counts as one change.
@@ -92,7 +116,7 @@ fn changes_of_leader(before: &ClusterView, after: &ClusterView) -> u64 {
     rises.map(|rise| if rise < 100 { rise } else { 1 }).sum()
 }
 
-fn add_figures(fault: Fault, cost: &Cost, results: &mut Results) {
+fn add_figures(fault: Fault, cost: &Cost, leaves_silent: bool, results: &mut Results) {
     let (share, none) = (results.rate / FULL_RATE, Limit::AtMost(0.0));
     let (late, refused, unresolved) = (cost.late as f64, cost.refused as f64, cost.unresolved as f64);
     let mut add = |what, value, unit, limit| results.add(format!("{}: {what}", cost.name), value, unit, limit);
@@ -104,17 +128,35 @@ fn add_figures(fault: Fault, cost: &Cost, results: &mut Results) {
                 add(what, time, "ms", Limit::AtMost(2_000.0));
             }
         }
-        Fault::RollingRestart => {
-            add("request to gateway, p99", cost.to_gateway.p99, "ms", Limit::Under(25.0));
+        Fault::RollingRestart | Fault::Emptied => {
+            add("request to gateway, p99", cost.all_to_gateway.p99, "ms", Limit::Under(25.0));
             add("refused", Some(refused), "", none);
         }
         Fault::Random => {
             add("request to gateway, p99", cost.to_gateway.p99, "ms", Limit::Under(250.0));
             add("refused", Some(100.0 * refused / cost.sent as f64), "%", Limit::Under(1.0));
         }
+        Fault::Outages => {
+            let most = if leaves_silent { 250.0 } else { 2_500.0 };
+            add("request to gateway, p99", cost.all_to_gateway.p99, "ms", Limit::Under(most));
+            add("refused", Some(refused), "", Limit::None);
+        }
+        Fault::Killed => {
+            let beyond = cost.late.saturating_sub(cost.late_anyway) as f64;
+            add("late, beyond a calm run's", Some(beyond), "", Limit::AtMost((3_000.0 * share).round()));
+            add("refused", Some(refused), "", none);
+            // Any other client of the dead ingress waits a second, or gives up.
+            add(
+                "all served after",
+                cost.first_served,
+                "ms",
+                if leaves_silent { Limit::AtMost(150.0) } else { Limit::None },
+            );
+            add("rewound", Some(cost.rewound as f64), "", Limit::None);
+            add("of those, with no step on the dead machine", cost.rewound_elsewhere.map(|it| it as f64), "", none);
+        }
         _ => {
             let most = match fault {
-                Fault::Killed => 4_500.0,
                 Fault::Frozen | Fault::CutOff | Fault::OneWayCut => 7_500.0,
                 _ => 30_000.0,
             };

@@ -7,16 +7,18 @@ use std::{
 };
 
 use anyhow::Result;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::harm::{Harm, Patient};
-use crate::{process::run_tool, workload::Workload};
+use crate::{contract::ClusterView, process::run_tool, workload::Workload};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// An emptied node must be whole again in this time.
+pub const REBUILD: Duration = Duration::from_secs(60);
 const RANDOM_FAULTS: u32 = 20;
 const RANDOM_GAP: Duration = Duration::from_secs(5);
 
-/// All but the last two are to the machine that leads the hot seat-hold shard.
+/// All but the last three are to the machine that leads the hot seat-hold shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
     /// Killed, and restarted 2 s later
@@ -43,10 +45,14 @@ pub enum Fault {
     TwoKilled,
     /// With five replicas: every machine is killed, and all others are started at once
     PowerCut,
+    /// Once it holds --fill-seconds of the load, it is killed, and restarted at once with an empty disk
+    Emptied,
     /// Every machine is restarted in turn
     RollingRestart,
     /// Twenty of the first eight kinds in 100 s, for 1 to 3 s each, to any one machine
     Random,
+    /// The same with kills, pauses, cuts and emptied disks alone
+    Outages,
 }
 
 /// What was done. Times are from the end of the warm-up.
@@ -60,6 +66,12 @@ pub struct Record {
     pub second_death: Option<Duration>,
     /// The deaths after each of which every shard must soon serve.
     pub deaths: Vec<Duration>,
+    /// The instances that a machine led when it was killed, if nothing else was done.
+    pub led_by_the_dead: Option<Vec<String>>,
+    /// How long an emptied node took to catch up.
+    pub rebuilt_in: Option<Duration>,
+    /// How many disks were emptied.
+    pub emptied: usize,
 }
 
 impl Fault {
@@ -87,7 +99,7 @@ impl Fault {
     }
 
     pub fn needs_sandbox(self) -> bool {
-        self == Fault::Random || self.harm().is_some_and(|(harm, _)| harm.needs_sandbox())
+        matches!(self, Fault::Random | Fault::Outages) || self.harm().is_some_and(|(harm, _)| harm.needs_sandbox())
     }
 
     /// The longest that it should take to play.
@@ -97,14 +109,18 @@ impl Fault {
             Fault::ZoneLost | Fault::TwoKilled => 13 * SECOND,
             Fault::PowerCut => 10 * SECOND,
             Fault::RollingRestart => 4 * SECOND * machines as u32 + 3 * SECOND,
-            Fault::Random => RANDOM_FAULTS * RANDOM_GAP,
+            Fault::Emptied => REBUILD + 4 * SECOND,
+            Fault::Random | Fault::Outages => RANDOM_FAULTS * RANDOM_GAP,
             _ => self.harm().map_or(Duration::ZERO, |(_, span)| span),
         }
     }
 
     pub async fn play(self, patient: &mut Patient<'_>, origin: Instant) -> Result<Record> {
         let hot_machine = hot_machine(patient).await?;
-        let (mut record, began) = (Record::default(), origin.elapsed());
+        let view = patient.cluster.client.view().await?;
+        let led = view.shards.into_iter().filter(|it| it.leader.as_ref().is_some_and(|it| hot_machine.contains(it)));
+        let led_by_the_dead = (self == Fault::Killed).then(|| led.map(|it| it.name).collect());
+        let (mut record, began) = (Record { led_by_the_dead, ..Record::default() }, origin.elapsed());
         match self {
             Fault::SecondRestart => second_restart(patient, (&hot_machine, 2 * SECOND), origin, &mut record).await?,
             Fault::ZoneLost => {
@@ -122,7 +138,16 @@ impl Fault {
                 command.args(["restart", "--rolling", "--dir"]).arg(&patient.cluster.target.dir);
                 tokio::task::spawn_blocking(move || run_tool(&mut command)).await??;
             }
-            Fault::Random => random(patient, origin, &mut record).await?,
+            Fault::Emptied => {
+                patient.suffer(Harm::Empty, &hot_machine, Duration::ZERO).await?;
+                record.note(&hot_machine, began..origin.elapsed());
+                // For its first second, a view may not know of a restart.
+                sleep(SECOND).await;
+                let whole = timeout(REBUILD, patient.cluster.client.await_view(ClusterView::is_healthy)).await;
+                record.rebuilt_in = (whole == Ok(true)).then(|| origin.elapsed() - began);
+            }
+            Fault::Random => random(patient, &Harm::KEEPING_DATA, origin, &mut record).await?,
+            Fault::Outages => random(patient, &Harm::OUTAGES, origin, &mut record).await?,
             _ => {
                 let (harm, span) = self.harm().expect("the others are single faults");
                 patient.suffer(harm, &hot_machine, span).await?;
@@ -176,11 +201,16 @@ async fn power_cut(patient: &mut Patient<'_>, lost: &[String], origin: Instant, 
     Ok(())
 }
 
-/// Every run has the same faults, so that runs can be compared.
-async fn random(patient: &mut Patient<'_>, origin: Instant, record: &mut Record) -> Result<()> {
+/// Every run has the same faults, so that runs can be compared. But two empty disks could stop a shard for good, so a
+/// node is only killed while some replica is still catching up.
+async fn random(patient: &mut Patient<'_>, harms: &[Harm], origin: Instant, record: &mut Record) -> Result<()> {
     let (mut dice, start) = (fastrand::Rng::with_seed(1), Instant::now());
     for number in 1..=RANDOM_FAULTS {
-        let (harm, span) = (Harm::ALL[dice.usize(..Harm::ALL.len())], SECOND + 2 * SECOND.mul_f64(dice.f64()));
+        let (mut harm, span) = (harms[dice.usize(..harms.len())], SECOND + 2 * SECOND.mul_f64(dice.f64()));
+        if harm == Harm::Empty && !patient.cluster.client.glance().await.is_some_and(|view| view.is_healthy()) {
+            harm = Harm::Kill;
+        }
+        record.emptied += usize::from(harm == Harm::Empty);
         let nodes = patient.cluster.nodes();
         let (machine, began) = (patient.machine_of(&nodes[dice.usize(..nodes.len())].name), origin.elapsed());
         patient.suffer(harm, &machine, span).await?;

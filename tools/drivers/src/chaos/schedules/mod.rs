@@ -5,6 +5,7 @@ mod disks;
 mod gateway;
 mod processes;
 
+pub use self::disks::empty as empty_disk;
 use std::fmt;
 
 use anyhow::{Context, Result};

@@ -34,6 +34,14 @@ No rule of voting changes. Handovers for health, for a stop and for a move are n
 No other voter could gather three votes. And without the leader, the shard would have had no quorum, so the move *must* not end. The shard served between its tries, and `status` named the three.
 The checker excuses a leader that has no possible successor, but it counted the vote of a disk that saves nothing. It now judges a successor by the same rule as it judges a quorum.
 
+## A third, from fresh seeds: the leaver won every race
+
+In seed 5235 of the sweep of five replicas, a leader was to leave a shard of four voters. Two of the others had a cut link, and the third's syncs took 0.6 s, so each successor needed the slow vote.
+The leader did not, and was elected again within 150 ms of each handover, for as long as the faults lasted.
+
+**The fix.** From its second try on, a leader that must leave does not stand for 10 s, while a voter reports a flush of between two fifths of an election timeout and 5 s. The others back off until the slow vote fits.
+With no such disk it stands at once, so that a shard with no possible successor is not kept waiting. With syncs of 1 to 2 s, such a move now takes 8 to 14 s, where it took a minute or more.
+
 ## Tests
 
-`scenarios/futile_handovers.rs` has both. With a successor whose syncs take 2 s, 18 to 23 leaders stepped down in two minutes, and now at most four do. The mutation `balance-at-any-price` takes the fix out.
+`scenarios/futile_handovers.rs` has all three. With a successor whose syncs take 2 s, 18 to 23 leaders stepped down in two minutes, and now at most four do. The mutations `balance-at-any-price` and `leaver-outruns-its-successor` take the fixes out.

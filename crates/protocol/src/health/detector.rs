@@ -186,6 +186,7 @@ impl Detector {
             ailment: peer.ailment,
             unreachable_since: peer.unreachable_since,
             has_quicker_disk: peer.own_disk_lost >= DISK_PATIENCE,
+            has_lagging_disk: (self.least_patience..VERY_SLOW_FLUSH).contains(&peer.flush) && !peer.is_unreachable(),
             has_very_slow_disk: (VERY_SLOW_FLUSH..=HUNG_AFTER).contains(&peer.flush) && !peer.is_unreachable(),
             has_hung_disk: peer.flush > HUNG_AFTER && !peer.is_unreachable(),
             memory: peer.memory,

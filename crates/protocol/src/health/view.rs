@@ -15,6 +15,7 @@ pub struct PeerHealth {
     pub unreachable_since: Option<Micros>,
     pub complaint: Option<HealthFault>,
     pub has_quicker_disk: bool,
+    pub has_lagging_disk: bool,
     pub has_very_slow_disk: bool,
     pub has_hung_disk: bool,
     pub memory: Option<usize>,
@@ -75,6 +76,11 @@ impl Health {
     /// Whether this node's flushes have long taken much longer than that one's, and not because of slow code.
     pub(crate) fn has_quicker_disk(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|peer| peer.has_quicker_disk)
+    }
+
+    /// Whether its flushes take a good part of an election's time or more, though not many seconds.
+    pub(crate) fn has_lagging_disk(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.has_lagging_disk)
     }
 
     /// Whether its flushes take many seconds, though not so many that it counts as hung.

@@ -100,6 +100,9 @@ impl Replica {
             self.recovery.admit_before_handover(&self.consensus, context);
             self.depose(context);
             self.consensus.hand_over(to);
+            if self.handover.failures > 0 && self.consensus.members().leaving == Some(context.id) {
+                self.consensus.stand_aside(context.now);
+            }
             self.handover.handed_over = Some(self.led);
         }
     }

@@ -3,7 +3,7 @@
 use raft::{INVALID_ID, StateRole};
 
 use super::{Consensus, library::raft_id};
-use crate::{Incarnation, MILLISECOND, Micros, NodeId, Settings, context::Context};
+use crate::{Incarnation, MILLISECOND, Micros, NodeId, SECOND, Settings, context::Context};
 
 /// For how many turns a follower that has abandoned its leader keeps asking, before it leaves that to Raft's timeout.
 const HASTY_TURNS: u64 = 8;
@@ -13,6 +13,8 @@ const MOST_DOUBLINGS: u32 = 5;
 const MOST_DOUBLINGS_FOR_A_SLOW_DISK: u32 = 8;
 /// How many times longer a winner that has committed nothing waits for its followers. Its rivals wait as long.
 const MOST_STRETCH_FOR_A_WINNER: u64 = 4;
+/// Time for the other voters to back off until a vote on a slow disk can be saved.
+const STANDING_ASIDE: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Timers {
@@ -21,6 +23,7 @@ pub struct Timers {
     election_ticks: Option<usize>,
     haste: Option<Haste>,
     back_off: BackOff,
+    stands_aside_until: Micros,
 }
 
 /// A vote waits for a disk, however slow that is. So each term of a series that commits nothing gets twice the time of
@@ -60,7 +63,7 @@ impl Consensus {
         let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term(), most);
         // By lot, or replicas that back off together would keep splitting the vote.
         let is_put_off = self.raw.raft.leader_id == INVALID_ID && stretch > 1 && context.random.u64(..stretch) > 0;
-        if self.skips_tick(missed, context) || is_put_off {
+        if self.skips_tick(missed, context) || is_put_off || self.stands_aside(context) {
             return;
         }
         let least = Settings::ELECTION_TICKS;
@@ -77,6 +80,19 @@ impl Consensus {
             self.raw.raft.mut_prs().get_mut(raft_id(follower)).into_iter().for_each(|it| it.recent_active = true);
         }
         self.raw.tick();
+    }
+
+    /// For a leader that must leave, and keeps winning its place back. Every other voter may need the vote of a slow disk.
+    pub fn stand_aside(&mut self, now: Micros) {
+        self.timers.stands_aside_until =
+            if crate::mutant("leaver-outruns-its-successor") { 0 } else { now + STANDING_ASIDE };
+    }
+
+    /// With no such disk, waiting would only keep the shard stopped.
+    fn stands_aside(&self, context: &Context) -> bool {
+        context.now < self.timers.stands_aside_until
+            && self.raw.raft.leader_id == INVALID_ID
+            && self.members().voters.iter().any(|&voter| context.health.has_lagging_disk(voter))
     }
 
     /// Forgets the leader, and stands once this many others have had their turns.

@@ -33,11 +33,13 @@ pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
     let highest = Run::prepare(&cluster.target, Plan { threads, ..trial }).await?.measure().await?.goodput();
 
     let (surge, least) = (BEFORE..BEFORE + SURGE, SURGE.mul_f64((SURGE_RATE - 1.0) / (1.0 - USUAL_RATE)));
+    let length = surge.end + least.mul_f64(AFTER);
     let plan = Plan {
         surges: vec![Surge { rate: SURGE_RATE * highest, span: surge.clone() }],
-        retries: Retries { attempts: u32::MAX, ..Retries::IMPATIENT },
+        // No client gives up while the load lasts, and yet a backlog that never shrinks does not keep the run from ending.
+        retries: Retries { attempts: length.as_secs() as u32 + 1, ..Retries::IMPATIENT },
         answers_only: true,
-        ..bench.plan_for(USUAL_RATE * highest, surge.end + least.mul_f64(AFTER))
+        ..bench.plan_for(USUAL_RATE * highest, length)
     };
     let run = Run::prepare(&cluster.target, plan).await?;
     let report = run.measure().await?;
@@ -51,7 +53,7 @@ pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
     let times = gone.map(|gone| (gone - surge.end).div_duration_f64(least));
     add("the backlog is gone, against the least time", times, "times", Limit::AtMost(1.3));
     add("the generator's own lateness, p99", report.send_lag.percentiles().p99, "ms", Limit::None);
-    add("checkouts that the generator had no room for", Some(report.counts.unanswered as f64), "", Limit::AtMost(0.0));
+    add("never answered", Some((report.counts.sent - report.counts.answered()) as f64), "", Limit::AtMost(0.0));
     bench.keep(Measured { name: "retry storm".into(), arguments, report, crash: None });
     Ok(())
 }

@@ -12,6 +12,7 @@ import type { Flow } from "./flow.js";
 import { BadValue, hasUndefined, type Json, replaced } from "./json.js";
 import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
+import { ReplayedInputs } from "./replayed-inputs.js";
 import { afterTurns, atRest } from "./rest.js";
 import { keptChanges, LossyValue, read, type Schema, stabilized } from "./schema.js";
 import { awaitTurn, endTurn, hasTime } from "./slices.js";
@@ -66,7 +67,7 @@ export class Run {
   /** By package, so that a library which draws only now and then, as a tracer does, shifts nobody else's. */
   #otherDraws: Map<string, number> | undefined;
   #hasUntoldDraws = false;
-  #commands: unknown[] = [];
+  #commands: unknown[][] = [];
   #number = 0;
   #begin: (() => void) | undefined;
   readonly #waits = new Map<number, Wait>();
@@ -158,6 +159,7 @@ export class Run {
     stops: (goOn: () => void) => boolean,
   ): void {
     const decisions: unknown[] = [];
+    const inputs = new ReplayedInputs();
     let next = 0;
     const isReplay = activations.length > 1;
     const inTurn = (goOn: () => void): void => {
@@ -195,7 +197,7 @@ export class Run {
           this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN) ?? 0]);
           this.#hasUntoldDraws = false;
         }
-        decisions.push(this.#commands);
+        decisions.push(this.isReplaying ? this.#commands.map((it) => inputs.shorten(it)) : this.#commands);
         this.#commands = [];
       }
       this.#isActive = false;

@@ -27,4 +27,4 @@ runs.workflow("shape", { expose: true }, async (flow, { shape, calls, answer_byt
   return said.length;
 });
 
-await serve(runs, store, model);
+await serve([runs, store, model]);

@@ -246,6 +246,8 @@ pub enum GivenInput<B = Bytes> {
     Decided,
     /// It has the run's own input in it, between these bytes.
     AroundStart(B, B),
+    /// How it differs from [an earlier input](crate::application::EarlierInputs).
+    Delta(B),
 }
 
 impl Write {

@@ -21,6 +21,7 @@ from ._generators import finalize
 from ._json import Codec, Json
 from ._kept_coroutines import kept_coroutines, running_frames
 from ._receipts import Receipts
+from ._replayed_inputs import ReplayedInputs
 from ._results import Numbers, Results, each
 from ._round_trip import read_and_fill, read_filled
 from ._service import LATEST_MS, milliseconds
@@ -78,6 +79,7 @@ class Run(Ambient, asyncio.AbstractEventLoop):
         Ambient.__init__(self, seed, time_ms)
         self.name, self.draws = name, 0
         self._told_draws = 0, 0
+        self._replayed_inputs = ReplayedInputs()
         self._journaled_patches = patches
         self._readings = dict(it.split(" ", 2)[1:] for it in patches if it.startswith(_READING))
         self._patches: dict[str, bool] = {}
@@ -131,7 +133,7 @@ class Run(Ambient, asyncio.AbstractEventLoop):
             self._told_draws = draws
             self.commands.insert(0, ("drew", *draws))
         commands, self.commands = self.commands, []
-        return commands
+        return list(map(self._replayed_inputs.shorten, commands)) if is_replaying else commands
 
     def _deliver(self, wait: asyncio.Future[Json] | _Timer, has_succeeded: bool, value: Json) -> None:
         if isinstance(wait, _Timer):

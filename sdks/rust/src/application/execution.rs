@@ -98,6 +98,9 @@ impl Execution {
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();
         is_taken.then(|| exchange.usage.overhead.add_line());
+        if let InputType::Step(_) = command.input_type {
+            exchange.usage.answered_bytes += command.input.len();
+        }
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         if !is_taken && !exchange.debts.take_result(position, &result) {
@@ -161,6 +164,11 @@ impl Execution {
     /// What it has sent and received.
     pub fn bytes(&self) -> usize {
         self.flow.exchange().usage.bytes()
+    }
+
+    /// The part of those that are the inputs of answered steps.
+    pub fn answered_bytes(&self) -> usize {
+        self.flow.exchange().usage.answered_bytes
     }
 
     /// Its waits and lines, which a replay goes through again.
@@ -323,6 +331,7 @@ impl Execution {
             }
         }));
         exchange.usage.overhead.is_excused |= exchange.patches.excuses_overhead();
+        exchange.usage.forgets_answered |= exchange.patches.forgets_answered_inputs();
     }
 
     /// For a journal whose cancellation no code has seen. Mended code meets the lines before it first, and must begin
@@ -369,6 +378,7 @@ impl Execution {
         let Some(future) = &mut self.future else { return Ok(None) };
         self.flow.exchange().permits.follow(catalog);
         self.flow.excuse_overhead_if_long();
+        self.flow.forget_answered_inputs_if_many();
         let mut context = Context::from_waker(Waker::noop());
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(*it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };

@@ -36,6 +36,8 @@ pub(super) const JOURNAL_BYTES: usize = 16 << 20;
 /// Inputs stay in memory until they are answered. Those of undos stay until the run ends, and so, in its dedup record,
 /// does what one step of a chain hands the next.
 const SENT_BYTES: usize = 64 << 20;
+/// With the inputs that have been answered. A replay makes them all again.
+const ALL_SENT_BYTES: usize = 1 << 30;
 
 /// A wait that ends at once leaves no line, and a chain leaves one however many dedup records it makes. So each wait
 /// and each step is counted too.
@@ -65,6 +67,9 @@ pub(super) struct Usage {
     /// Chains, children and undos. Each will take a line.
     requests: usize,
     sent_bytes: usize,
+    /// The part of those that nothing keeps any more, and whether it is left out of their limit.
+    pub(super) answered_bytes: usize,
+    pub(super) forgets_answered: bool,
     /// The position and length of each chain that is not back yet.
     under_way: SmallVec<[(u32, u32); 2]>,
     pub(super) turns: Turns,
@@ -105,9 +110,18 @@ impl Usage {
         self.journal_bytes >= JOURNAL_BYTES / 4 * 3 && unread_sizes.sum::<usize>() >= VALUE_BYTES
     }
 
-    /// What it has sent and received. Most of that is kept, here or in dedup records, until the run is over.
+    /// What it has sent and received. But for answered inputs, that is kept until the run is over, here or in dedup records.
     pub fn bytes(&self) -> usize {
         self.journal_bytes + self.sent_bytes
+    }
+
+    /// Whether it is time to leave answered inputs out of their limit.
+    pub(super) fn should_forget_answered(&self) -> bool {
+        self.sent_bytes > SENT_BYTES / 4 && !self.forgets_answered && !self.is_breached()
+    }
+
+    fn counted_sent_bytes(&self) -> usize {
+        self.sent_bytes.saturating_sub(if self.forgets_answered { self.answered_bytes } else { 0 })
     }
 
     /// Its waits and lines, which a replay goes through again.
@@ -198,7 +212,7 @@ impl Usage {
     /// Says whether the undo can be kept. Undos have as much room again, since their steps have already happened.
     pub(super) fn add_undo(&mut self, bytes: usize) -> bool {
         self.add_requests("the input of an undo, which cannot be run,", 1, bytes);
-        bytes <= VALUE_BYTES && self.own_requests() <= 2 * JOURNAL_LINES && self.sent_bytes <= 2 * SENT_BYTES
+        bytes <= VALUE_BYTES && self.own_requests() <= 2 * JOURNAL_LINES && self.counted_sent_bytes() <= 2 * SENT_BYTES
     }
 
     fn add_requests(&mut self, what: &str, count: usize, bytes_each: usize) {
@@ -212,11 +226,14 @@ impl Usage {
 
     fn add_sent(&mut self, bytes: usize) {
         self.sent_bytes += bytes;
-        if self.own_requests() > JOURNAL_LINES || self.sent_bytes > SENT_BYTES {
+        if self.own_requests() > JOURNAL_LINES || self.counted_sent_bytes() > SENT_BYTES {
             let mebibytes = SENT_BYTES >> 20;
             self.exceed(format!(
                 "a run may have {JOURNAL_LINES} chains, children and undos, with {mebibytes} MiB of input"
             ));
+        } else if self.sent_bytes > ALL_SENT_BYTES {
+            let (held, all) = (SENT_BYTES >> 20, ALL_SENT_BYTES >> 30);
+            self.exceed(format!("a run may have steps with {held} MiB of input at a time, and {all} GiB in all"));
         }
     }
 

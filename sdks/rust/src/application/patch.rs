@@ -18,6 +18,8 @@ const PATCHES_OF_NEW_WORKERS: [&str; 3] = [RULES_OF_V23, "tidewater.revocation",
 const TWINS_ARE_SPARED_FROM: &str = "tidewater: twins are spared from step ";
 /// What permits add to the run does not count against its size limits. No run gets it once it has passed one.
 const OVERHEAD_IS_EXCUSED: &str = "tidewater: permits take no room";
+/// Likewise for the inputs of steps that have been answered.
+const ANSWERED_INPUTS_ARE_FORGOTTEN: &str = "tidewater: answered inputs take no room";
 /// Is listed in a `start` beside the journal's patches, if the node cannot follow its worker in that way.
 pub(super) const NODE_KEEPS_OLD_RULES: &str = "tidewater: the node follows runtime version 22";
 
@@ -48,6 +50,11 @@ impl Patches {
     /// At the beginning of a replay.
     pub fn excuses_overhead(&self) -> bool {
         self.journaled.iter().any(|(name, _)| name == OVERHEAD_IS_EXCUSED)
+    }
+
+    /// At the beginning of a replay.
+    pub fn forgets_answered_inputs(&self) -> bool {
+        self.journaled.iter().any(|(name, _)| name == ANSWERED_INPUTS_ARE_FORGOTTEN)
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -144,6 +151,15 @@ impl Flow {
         if is_due && !patches.is_replaying {
             usage.overhead.is_excused = true;
             patches.add_fresh(Occurrence::Patched { name: OVERHEAD_IS_EXCUSED.into(), is_retired: true });
+        }
+    }
+
+    /// Likewise. A run that has failed for its inputs must fail at the same place in a replay.
+    pub(super) fn forget_answered_inputs_if_many(&self) {
+        let Exchange { patches, usage, .. } = &mut *self.exchange();
+        if usage.should_forget_answered() && !patches.is_replaying {
+            usage.forgets_answered = true;
+            patches.add_fresh(Occurrence::Patched { name: ANSWERED_INPUTS_ARE_FORGOTTEN.into(), is_retired: true });
         }
     }
 

@@ -153,7 +153,7 @@ impl Workflows {
     fn count_accepted_decision(&mut self, id: RunId) {
         let Run { progress, gathered, .. } = self.live.get_mut(&id).expect("the run is live");
         let size = progress.phase.execution().and_then(|it| Some(codec::size(it.history()?.accepted()?)));
-        self.room.gather(gathered, progress.bytes() + size.unwrap_or(0));
+        self.room.gather(gathered, progress.held_bytes() + size.unwrap_or(0));
     }
 
     /// For a run whose alarm is that of an accepted decision.

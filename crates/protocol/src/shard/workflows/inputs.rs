@@ -6,10 +6,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    application::Command,
+    HandlerId,
+    application::{Command, EarlierInputs},
     state_machine::{GivenInput, Write, find_input},
 };
 
@@ -22,9 +24,11 @@ const READ_BYTES_OF_A_UNIT: usize = 8;
 #[derive(Default)]
 pub struct Inputs {
     started_with: Bytes,
+    /// Of the inputs and deltas that the journal has.
     whole_bytes: usize,
-    /// Those in the journal that a replay has yet to reach.
-    expected: VecDeque<GivenInput>,
+    earlier: EarlierInputs,
+    /// Those in the journal that a replay has yet to reach, each with its first step.
+    expected: VecDeque<(HandlerId, GivenInput)>,
     /// Of the inputs that a type has been asked about since that was last counted.
     read_bytes: usize,
 }
@@ -42,35 +46,50 @@ impl Inputs {
     /// The journal's line for a chain that is about to be sent for the first time.
     pub fn record(&mut self, command: &Command) -> Write {
         let (value, reader) = command.value();
+        let steps: SmallVec<_> = command.hops.iter().map(|hop| hop.handler).collect();
         let input = if command.is_decided {
             GivenInput::Decided
         } else if self.is_as_started(&value) {
             GivenInput::AsStarted
-        } else if self.whole_bytes + value.len() <= WHOLE_BYTES {
-            self.whole_bytes += value.len();
-            match find_input(&value, self.started_with.trim_ascii_end()) {
-                Some(found) => GivenInput::AroundStart(value.slice(..found.start), value.slice(found.end..)),
-                None => GivenInput::Whole(value),
-            }
         } else {
-            self.read_bytes += value.len();
-            GivenInput::Digest { bytes: xxh3_64(&value), meaning: reader.digest(&value) }
+            self.keep(first_of(&steps), &value).unwrap_or_else(|| {
+                self.read_bytes += value.len();
+                GivenInput::Digest { bytes: xxh3_64(&value), meaning: reader.digest(&value) }
+            })
         };
-        Write::Chain { steps: command.hops.iter().map(|hop| hop.handler).collect(), input }
+        Write::Chain { steps, input }
+    }
+
+    /// `None` if the journal has no room for the `value`.
+    fn keep(&mut self, step: HandlerId, value: &Bytes) -> Option<GivenInput> {
+        let delta = self.earlier.delta(step, value, &self.started_with);
+        let whole_bytes = self.whole_bytes + delta.as_ref().unwrap_or(value).len();
+        self.whole_bytes = (whole_bytes <= WHOLE_BYTES).then_some(whole_bytes)?;
+        self.earlier.note(step, value);
+        Some(delta.map(GivenInput::Delta).unwrap_or_else(|| match find_input(value, self.started_with.trim_ascii_end()) {
+            Some(found) => GivenInput::AroundStart(value.slice(..found.start), value.slice(found.end..)),
+            None => GivenInput::Whole(value.clone()),
+        }))
+    }
+
+    pub fn journaled_bytes(&self) -> usize {
+        self.whole_bytes
     }
 
     /// Before a replay. Other code may ask for a chain at an earlier line than the one that journaled it.
     pub fn expect<'a>(&mut self, journal: impl Iterator<Item = &'a Write>) {
         for write in journal {
-            if let Write::Chain { input, .. } = write {
+            if let Write::Chain { steps, input } = write {
                 let input = match input {
                     GivenInput::AroundStart(before, after) => {
                         GivenInput::Whole([before, self.started_with.trim_ascii_end(), after].concat().into())
                     }
                     other => other.clone(),
                 };
-                self.whole_bytes += if let GivenInput::Whole(value) = &input { value.len() } else { 0 };
-                self.expected.push_back(input);
+                if let GivenInput::Whole(kept) | GivenInput::Delta(kept) = &input {
+                    self.whole_bytes += kept.len();
+                }
+                self.expected.push_back((first_of(steps), input));
             }
         }
     }
@@ -78,14 +97,21 @@ impl Inputs {
     /// Takes the code's next chain. An error says that the journal has another. Gives the journal's input if that
     /// is equal without being the same bytes.
     pub fn compare(&mut self, command: &Command) -> Result<Option<Bytes>, &'static str> {
-        let Some(expected) = self.expected.pop_front() else { return Ok(None) };
+        let Some((step, mut expected)) = self.expected.pop_front() else { return Ok(None) };
+        if let GivenInput::Delta(delta) = &expected {
+            let whole = self.earlier.restore(step, delta, &self.started_with);
+            expected = GivenInput::Whole(whole.ok_or("its journal lacks the input that this one refers to")?);
+        }
+        if let GivenInput::Whole(whole) = &expected {
+            self.earlier.note(step, whole);
+        }
         let (value, reader) = command.value();
         let is_unchanged = match &expected {
             GivenInput::AsStarted => self.is_as_started(&value),
             GivenInput::Whole(earlier) => value == *earlier,
             GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
             GivenInput::Decided => command.is_decided,
-            GivenInput::AroundStart(..) => unreachable!("`expect` has made it whole"),
+            GivenInput::AroundStart(..) | GivenInput::Delta(_) => unreachable!("it has been made whole"),
         };
         if is_unchanged {
             return Ok(None);
@@ -95,7 +121,7 @@ impl Inputs {
             GivenInput::AsStarted => (reader.equal(&self.started_with, &value), Some(self.started_with.clone())),
             GivenInput::Whole(earlier) => (reader.equal(&earlier, &value), Some(earlier)),
             GivenInput::Digest { meaning, .. } => (Some(reader.digest(&value) == meaning), None),
-            GivenInput::Decided | GivenInput::AroundStart(..) => return Err("it was begun by a worker"),
+            GivenInput::Decided | GivenInput::AroundStart(..) | GivenInput::Delta(_) => return Err("it was begun by a worker"),
         };
         match is_equal {
             _ if crate::mutant("replay-ignores-inputs") => Ok(first),
@@ -110,6 +136,10 @@ impl Inputs {
     pub fn take_work(&mut self) -> usize {
         std::mem::take(&mut self.read_bytes) / READ_BYTES_OF_A_UNIT
     }
+}
+
+fn first_of(steps: &[HandlerId]) -> HandlerId {
+    steps.first().copied().unwrap_or(HandlerId(0))
 }
 
 #[cfg(test)]
@@ -148,6 +178,22 @@ mod tests {
             let mut replayed = inputs();
             replayed.expect([&line].into_iter());
             assert_eq!(replayed.compare(&step).is_ok(), is_same);
+        }
+    }
+
+    #[test]
+    fn a_growing_input_is_journaled_by_what_is_new_and_still_compared_whole() {
+        let context = |turns: u32| Command::of_input(&Vec::from_iter(0..500 * turns));
+        let mut inputs = Inputs::default();
+        let lines = Vec::from_iter((1..=3).map(|turns| inputs.record(&context(turns))));
+        assert!(crate::codec::size(&lines) < context(3).input.len() + 100);
+
+        for (last, is_same) in [(context(3), true), (Command::of_input(&Vec::from_iter(1..1_500u32)), false)] {
+            let mut replayed = Inputs::default();
+            replayed.expect(lines.iter());
+            assert!((1..=2).all(|turns| replayed.compare(&context(turns)) == Ok(None)));
+            assert_eq!(replayed.compare(&last).is_ok(), is_same);
+            assert!(crate::codec::size(&replayed.record(&context(4))) < 3_000, "it goes on by deltas");
         }
     }
 }

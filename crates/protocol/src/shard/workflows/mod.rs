@@ -294,8 +294,8 @@ impl Workflows {
     /// Counts what a run's code has done and gathered since it was last counted.
     fn count_usage(&mut self, id: RunId, env: &Environment) {
         let run = self.live.get_mut(&id).expect("the run is live");
-        self.room.gather(&mut run.gathered, run.progress.bytes() + run.progress.lines as usize * BYTES_OF_A_LINE);
-        let (units, bytes) = (run.progress.take_work(), run.start.input.len() + run.progress.bytes());
+        self.room.gather(&mut run.gathered, run.progress.held_bytes() + run.progress.lines as usize * BYTES_OF_A_LINE);
+        let (units, bytes) = (run.progress.take_work(), run.start.input.len() + run.progress.held_bytes());
         let places = bytes / BYTES_OF_A_PLACE;
         let before = std::mem::replace(&mut run.extra_places, places);
         self.extra_places = self.extra_places + places - before;

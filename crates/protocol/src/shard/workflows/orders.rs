@@ -193,7 +193,7 @@ impl Workflows {
         let RunOrder::Signal { name, id: signal_id, value, .. } = order else { return true };
         let (run, bytes) =
             (self.live.get_mut(&id).expect("the run is live"), name.len() + signal_id.len() + value.len());
-        let adds_a_place = (run.start.input.len() + run.progress.bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
+        let adds_a_place = (run.start.input.len() + run.progress.held_bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
         let shares = if bytes <= SMALL_SIGNAL_BYTES { 3 } else { 2 };
         let most = shares * env.settings.live_runs;
         // However full the memory is, each run has a little left for its last signals.

@@ -162,6 +162,12 @@ impl Progress {
         }
     }
 
+    /// The part of its [`bytes`](Self::bytes) that memory holds. Of an answered input that is only what the journal has.
+    pub fn held_bytes(&self) -> usize {
+        let answered = self.phase.execution().map_or(0, Execution::answered_bytes);
+        self.bytes().saturating_sub(answered.saturating_sub(self.inputs.journaled_bytes()))
+    }
+
     /// Adds to an action what a replay must know of the code's latest run.
     pub fn record_digest(&mut self, parts: &mut PartWriter, env: &Environment) {
         if let Some(met) = self.reckoning.as_mut().and_then(|it| it.take_news()) {
@@ -279,7 +285,7 @@ impl Progress {
     }
 
     pub fn end(&mut self, ending: Ending) {
-        self.phase = Phase::Ended { ending, bytes: self.bytes() };
+        self.phase = Phase::Ended { ending, bytes: self.held_bytes() };
     }
 
     /// What has been heard of outside calls, and is not in the journal yet.

@@ -46,7 +46,7 @@ use self::{
 use super::{Ingress, Problem, parameters::NoParameters};
 use crate::{Application, Client, Handler, Signal, Value, View, Workflow};
 
-pub(super) const LARGEST_BODY_BYTES: usize = 64 << 10;
+pub(super) const LARGEST_BODY_BYTES: usize = tidewater_protocol::application::VALUE_BYTES;
 
 /// A [`Value`] that can describe itself in the OpenAPI document. Derive `schemars::JsonSchema` beside serde's traits.
 pub trait Json: Value + JsonSchema + Send + Sync {}

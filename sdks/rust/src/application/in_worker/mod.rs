@@ -14,12 +14,12 @@ use sha2::{Digest, Sha256};
 
 pub use self::runs::{Deciding, WorkerRuns};
 pub(super) use self::waits::full_name;
-use super::{branch::Branch, receipts::Receipts, signal::TakenSignal, wakers::KeptWaker};
+use super::{branch::Branch, earlier_inputs::LARGE_BYTES, limits::JOURNAL_BYTES, proxy::digest_in_replay, receipts::Receipts, signal::TakenSignal, wakers::KeptWaker};
 #[cfg(doc)]
 use crate::Flow;
 use crate::{
     Outcome,
-    frames::{Command, Flags},
+    frames::{Command, Flags, Value},
 };
 
 #[derive(Default)]
@@ -45,6 +45,8 @@ pub(super) struct Commands {
     /// How many inputs, results and signals the code has read.
     readings: u64,
     is_replaying: bool,
+    /// Of the large inputs of replayed chains. Past a limit their digests are sent, or the reply would outgrow a frame.
+    replayed_bytes: usize,
     journaled_patches: Vec<String>,
     patches: Vec<(&'static str, bool)>,
     /// Of the handle that called `continue_as`.
@@ -60,6 +62,18 @@ struct Open {
 
 impl Commands {
     pub fn push(&mut self, command: &Command) {
+        if self.is_replaying
+            && let Command::Chain { number, flags, input, steps, retry } = command
+            && input.as_str().len() >= LARGE_BYTES
+        {
+            self.replayed_bytes += input.as_str().len();
+            if self.replayed_bytes > JOURNAL_BYTES {
+                let digest = digest_in_replay(input.as_str().as_bytes());
+                let input = Value::new(digest.as_bytes()).expect("a digest is JSON");
+                let steps = steps.clone();
+                return self.push(&Command::Chain { number: *number, flags: *flags, input, steps, retry: *retry });
+            }
+        }
         self.fresh.push(to_raw_value(command).expect("any command can be written"));
     }
 

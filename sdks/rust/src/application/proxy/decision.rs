@@ -95,6 +95,7 @@ pub(super) struct Steps {
     pub keys: Keys,
     /// Each undo, with the number of the step that it undoes.
     pub undos: SmallVec<[(u32, HandlerId); 4]>,
+    /// A large one may be [a delta](super::long_inputs).
     pub input: Bytes,
     /// The attempts, and the first and the longest pause in milliseconds.
     retry: Option<(u32, u64, u64)>,
@@ -145,10 +146,9 @@ impl Command {
         match (self, replayed) {
             (Command::Ask(_, Wait::Chain(first)), Command::Ask(_, Wait::Chain(again))) => {
                 (&first.hops, &first.keys, &first.undos) == (&again.hops, &again.keys, &again.undos)
-                    && first
-                        .hops
-                        .first()
-                        .is_some_and(|hop| names.is_same_input(hop.handler, &first.input, &again.input))
+                    && first.hops.first().is_some_and(|hop| {
+                        first.has_digest(&again.input) || names.is_same_input(hop.handler, &first.input, &again.input)
+                    })
             }
             (
                 Command::Ask(_, Wait::Child { hop, id, input, purpose }),

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
+    long_inputs::{LongInputs, ReplayedInputs},
     shown::Shown,
     timers::{self, Timers},
 };
@@ -38,6 +39,8 @@ pub(super) struct Activation {
 #[doc(hidden)]
 pub struct History {
     input: Bytes,
+    /// As of the decisions that have been carried out.
+    pub(super) long_inputs: LongInputs,
     pub(super) decided: SmallVec<[(Activation, Arc<Decision>); 2]>,
     /// It waits for its decision.
     pub(super) open: Option<Activation>,
@@ -96,6 +99,7 @@ impl History {
         let open = Some(Activation { is_cancelled: false, results: Results::new() });
         let (decided, accepted, asked, awaited, build) = Default::default();
         History {
+            long_inputs: LongInputs::new(input.clone()),
             input,
             decided,
             open,
@@ -255,6 +259,7 @@ impl History {
         if codec::size(&commands) > JOURNAL_BYTES {
             commands = vec![Command::TooLarge];
         }
+        self.long_inputs.shorten(&mut commands);
         let seed = self.decided.is_empty().then(|| self.seed().unwrap_or(terms.seed));
         let new_build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build: new_build, commands }));
@@ -361,7 +366,7 @@ impl History {
         found: &mut Replayed,
     ) -> Result<GivenUp, Misfit> {
         let (mut counts, mut patches, mut given_up) = (Counts::default(), BTreeSet::new(), GivenUp::default());
-        let (mut build, mut draws) = (None, [0; 2]);
+        let (mut build, mut draws, mut inputs) = (None, [0; 2], ReplayedInputs::new(self.input.clone()));
         let none_reset = Timers::default();
         let timers = self.timers.as_deref().unwrap_or(&none_reset);
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
@@ -385,7 +390,8 @@ impl History {
                     continue;
                 }
                 let expected = journaled.next();
-                if !expected.is_some_and(|expected| expected.is_matched_by(&replayed, names)) {
+                let whole = expected.and_then(|expected| inputs.restore(expected, &replayed));
+                if !whole.as_ref().or(expected).is_some_and(|expected| expected.is_matched_by(&replayed, names)) {
                     let expected = expected.map_or("no more".into(), |it| it.describe(names.catalog));
                     return Err(misfit(number, &expected, &replayed.describe(names.catalog)));
                 }

@@ -12,6 +12,7 @@ mod decision;
 mod defaults;
 mod given_up;
 mod history;
+mod long_inputs;
 mod shown;
 #[cfg(test)]
 mod tests;
@@ -30,7 +31,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 pub use self::decision::Decision;
-pub(super) use self::decision::Seed;
+pub(super) use self::{decision::Seed, long_inputs::digest_in_replay};
 pub use self::{
     decision::Names,
     history::{History, Terms},
@@ -341,7 +342,8 @@ impl<'a> Proxy<'a> {
         } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty()) || matches!(wait, Wait::Child { .. }) {
             self.undoable.insert(number);
         }
-        self.waits.begin(number, wait, &self.flow.with(flags));
+        let whole = self.history().long_inputs.restore(wait);
+        self.waits.begin(number, whole.as_ref().unwrap_or(wait), &self.flow.with(flags));
     }
 
     /// The code will never receive this command's result, whether or not its worker has been sent that.

@@ -34,6 +34,15 @@ pub enum Trace {
     },
     /// This replica takes the entry to be in the committed log.
     Committed(Point),
+    /// A read waits for this round, or for the commit of the entry that was open.
+    Read {
+        open: Point,
+        round: u64,
+    },
+    ReadConfirmed {
+        open: Point,
+        round: u64,
+    },
     /// A worker's run of this handler did not pass validation.
     Conflict(HandlerId),
     /// An outside call was written to a worker's connection, in the frame with this id.

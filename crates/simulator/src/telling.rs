@@ -38,6 +38,8 @@ impl Display for Brief<&Trace> {
             Trace::Settled { point, number } => write!(out, "settles {}#{number}", Brief(point)),
             Trace::Discarded { point, number } => write!(out, "discards {}#{number}", Brief(point)),
             Trace::Queried { point, transcript, .. } => write!(out, "reads {}: {}", Brief(point), Brief(&**transcript)),
+            Trace::Read { round, .. } => write!(out, "holds a read for round {round}"),
+            Trace::ReadConfirmed { round, .. } => write!(out, "lets a read of round {round} go"),
             Trace::Conflict(handler) => write!(out, "finds a conflict in a run of {:08x}", handler.0),
             Trace::CalledWorker { call, .. } => write!(out, "gives a worker the call of step {}", Brief(&call.step)),
             Trace::Answered { question: (name, id), answer } => write!(out, "answers `{name}` `{id}`: {answer:?}"),

@@ -1,6 +1,6 @@
 """A program gives `client.run` an input of 5 MB, and catches whatever that throws. It does so up to 30 times.
 
-The control's input has 100 KB, and gets its 413 too.
+The control's input has 1.1 MB, and gets its 413 too.
 """
 
 import lab
@@ -9,7 +9,7 @@ SHOP = 'const shop = service("shop"); shop.workflow("file", { expose: true }, as
 CLIENT = """
 const client = new Client(), statuses = new Set();
 for (let id = 0; id < 30; id++) {
-  statuses.add(await client.run(elsewhere("shop").workflow("file"), "x".repeat(CONTROL ? 1e5 : 5e6), { id: `${id}` }).catch((it) => it.status));
+  statuses.add(await client.run(elsewhere("shop").workflow("file"), "x".repeat(CONTROL ? 1.1e6 : 5e6), { id: `${id}` }).catch((it) => it.status));
 }
 console.log([...statuses].join());
 """

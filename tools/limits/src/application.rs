@@ -17,15 +17,31 @@ use crate::prose::prose;
 #[serde(tag = "shape", rename_all = "kebab-case")]
 enum Shape {
     /// Adds one to the key's total, or to a total of the run's own.
-    OneStep { key: Option<String> },
+    OneStep {
+        key: Option<String>,
+    },
     /// Awaits children that each sleep, or else take one step.
-    Children { count: u64, sleep_ms: Option<u64> },
-    Sleep { ms: u64 },
+    Children {
+        count: u64,
+        sleep_ms: Option<u64>,
+    },
+    Sleep {
+        ms: u64,
+    },
     /// Takes one step at this time, and returns how many milliseconds late it woke.
-    Alarm { at_ms: u64 },
+    Alarm {
+        at_ms: u64,
+    },
     /// Gives a model the last `window` bytes of all that it has said, again and again.
-    Agent { calls: u64, answer_bytes: usize, window: usize, call_ms: u64 },
-    Save { text: String },
+    Agent {
+        calls: u64,
+        answer_bytes: usize,
+        window: usize,
+        call_ms: u64,
+    },
+    Save {
+        text: String,
+    },
     /// Stays in memory, since it wakes twice a second, until it is signalled.
     Live,
     /// Leaves memory until it is signalled.

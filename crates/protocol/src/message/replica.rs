@@ -77,6 +77,15 @@ pub enum ReplicaMessage {
         transfer: u64,
         base: u64,
     },
+    /// From a leader whose reads wait to hear that it is still followed.
+    ReadRound {
+        term: Incarnation,
+        round: u64,
+    },
+    ReadRoundAnswer {
+        term: Incarnation,
+        round: u64,
+    },
 }
 
 /// From a replica that may not vote, or has no leader.

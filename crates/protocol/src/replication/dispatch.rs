@@ -65,6 +65,10 @@ impl Replica {
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Ballot(_) => unreachable!("it has been unwrapped"),
+            ReplicaMessage::ReadRound { term, round } => self.answer_read_round(from, (term, round), context),
+            ReplicaMessage::ReadRoundAnswer { term, round } => {
+                self.take_read_round_answer(from, (term, round), context)
+            }
             ReplicaMessage::Stopping => self.let_follower_stop(from, context),
             ReplicaMessage::MayStop(entry) => self.stops.allow_at(entry),
             ReplicaMessage::Fence(fence) => self.take_fence(fence, context),

@@ -36,6 +36,7 @@ mod leadership;
 mod log_only;
 mod membership;
 mod proposer;
+mod read_rounds;
 mod recovered_log;
 mod recovery;
 mod rescue;
@@ -104,6 +105,7 @@ pub struct Replica {
     log_only: LogOnly,
     snapshot_sender: SnapshotSender,
     snapshot_receiver: SnapshotReceiver,
+    read_rounds: read_rounds::ReadRounds,
     vote_relay: VoteRelay,
     commit_history: CommitHistory,
     last_service: LastService,
@@ -160,6 +162,7 @@ impl Replica {
             log_only: LogOnly::default(),
             snapshot_sender: SnapshotSender::new(shard),
             snapshot_receiver: SnapshotReceiver::new(shard),
+            read_rounds: Default::default(),
             vote_relay: VoteRelay::default(),
         };
         if is_stranded {
@@ -287,6 +290,7 @@ impl Replica {
         }
         self.consensus.campaign_if_due(context);
         if self.is_leading() {
+            self.begin_read_round_if_wanted(context);
             self.checkpoint_if_due(context);
         }
         self.write_and_send(flushes, context);

@@ -7,6 +7,7 @@ mod evidence;
 mod exact_rollback;
 mod exposure;
 mod finishes_once;
+mod fresh_reads;
 mod lineage;
 mod logs;
 mod never_undone;
@@ -79,7 +80,7 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 15] = [
+const CHECKERS: [(Promise, Checker); 16] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::NeverUndone, true_histories::check),
     (Promise::FinishesOnce, finishes_once::check),
@@ -91,6 +92,7 @@ const CHECKERS: [(Promise, Checker); 15] = [
     (Promise::SavedStaysSaved, saved_stays_saved::check),
     (Promise::SavedStaysSaved, carrying::check),
     (Promise::NothingEarly, nothing_early::check),
+    (Promise::NothingEarly, fresh_reads::check),
     (Promise::ExactRollback, exact_rollback::check),
     (Promise::NothingRevives, nothing_revives::check),
     (Promise::OnlyTimeIsLost, only_time_is_lost::check),

@@ -58,7 +58,7 @@ fn check_unlogged_reads(evidence: &Evidence) -> Result<(), String> {
 
 /// A point stands for its action only if that very entry holds the action, and was on the disks when it committed.
 fn check_points(evidence: &Evidence) -> Result<(), String> {
-    let durable = evidence.acts.iter().filter(|act| act.is_durable && !act.is_rescued);
+    let durable = evidence.acts.iter().filter(|act| act.is_durable && !act.is_rescued && act.action().is_some());
     let acted: FxHashSet<_> = durable.map(|act| (act.point.shard, act.point.index)).collect();
     for (moment, sighting) in evidence.history.iter().enumerate() {
         if let Observation::Reported(Event::MembersChanged { shard, index, .. }) = sighting.observation {

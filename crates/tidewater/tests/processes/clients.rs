@@ -49,12 +49,12 @@ pub fn gzip_is_taken_within_each_routes_limit_and_a_refused_body_is_told_why() {
     let put = |headers: &[_], body: &[u8]| send(&info, "PUT", &format!("{ECHO}/one"), headers, body);
     let padded = |length: usize| gzip(&format!("123{}", " ".repeat(length - 3)));
     assert_says(put(&[], b"123"), 200, r#""output":123"#);
-    for same in [gzip("\u{feff}123\r\n"), [gzip("12"), gzip("3")].concat(), padded(64 << 10)] {
+    for same in [gzip("\u{feff}123\r\n"), [gzip("12"), gzip("3")].concat(), padded(1 << 20)] {
         assert_says(put(&[GZIP], &same), 200, r#""output":123"#);
     }
     assert_says(put(&[("content-encoding", "X-GZip")], &gzip("123")), 200, r#""output":123"#);
 
-    assert_says(put(&[GZIP], &padded((64 << 10) + 1)), 413, "at most 64 KiB");
+    assert_says(put(&[GZIP], &padded((1 << 20) + 1)), 413, "at most 1024 KiB");
     assert_says(send(&info, "PUT", "/open", &[GZIP], &padded(2 << 20)), 200, "");
     assert_says(send(&info, "POST", "/v1/cluster/restart", &[GZIP], &padded(3 << 20)), 413, "at most 2048 KiB");
     let whole = gzip("123");

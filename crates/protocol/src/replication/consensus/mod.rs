@@ -352,6 +352,11 @@ impl Consensus {
         self.raw.raft.prs().get(raft_id(follower)).map_or(0, |progress| progress.matched)
     }
 
+    /// Whether these replicas could commit an entry of this leader's.
+    pub fn is_quorum(&self, replicas: impl Iterator<Item = NodeId>) -> bool {
+        self.is_leader() && self.raw.raft.prs().has_quorum(&replicas.map(raft_id).collect())
+    }
+
     pub fn has_answered_since(&self, follower: NodeId, time: Micros) -> bool {
         self.answered.get(&follower).is_some_and(|&answered| answered >= time)
     }

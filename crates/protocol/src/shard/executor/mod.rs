@@ -7,6 +7,7 @@
 //! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients, within [`held_answers`].
 //! - [`open_entry`] says when to seal what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
+//! - [`unconfirmed`] holds a read until a quorum has said that this leader still leads.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
 //! - [`carrying`] lets a step's record ride with its chain, to be logged by another shard.
 //!
@@ -29,6 +30,7 @@ mod steps;
 mod timeline;
 mod touched;
 mod transaction;
+mod unconfirmed;
 mod unknown_reads;
 mod verdicts;
 mod versions;
@@ -47,6 +49,7 @@ use self::{
     parked::Parked,
     remote::RemoteSteps,
     timeline::Timeline,
+    unconfirmed::UnconfirmedReads,
     unknown_reads::Scope,
     verdicts::Sweeps,
     versions::Versions,
@@ -75,6 +78,7 @@ pub struct Executor {
     spare_parts: PartBuffer,
     versions: Versions,
     barrier: Barrier<Then>,
+    unconfirmed: UnconfirmedReads,
     parked: Parked,
     /// The scopes whose steps wait until these writes are decided.
     fences: BTreeMap<Scope, Tag>,
@@ -108,6 +112,7 @@ impl Executor {
             spare_parts: PartBuffer::default(),
             versions,
             barrier: Barrier::default(),
+            unconfirmed: UnconfirmedReads::new(last.index),
             parked: Parked::default(),
             fences: BTreeMap::new(),
             cold_reads: ColdReads::default(),
@@ -204,6 +209,7 @@ impl Executor {
     /// For an item that the caller applies itself.
     fn write_item(&mut self, item: &Item, now: Micros) {
         self.open.note_item(now);
+        self.unconfirmed.note_item(item, self.point().index);
         self.state_machine.head.undecided.write_item(item);
     }
 

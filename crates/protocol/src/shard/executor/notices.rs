@@ -37,6 +37,7 @@ impl Executor {
     pub fn committed(&mut self, index: u64, context: &mut Context) {
         let point = Point { index, ..self.point() };
         self.stamps.committed = index;
+        self.confirm_reads((0, index), context);
         if context.fates.of_point(point) == Fate::Durable {
             return;
         }

@@ -44,24 +44,28 @@ impl Executor {
         else {
             return context.respond(client, Response::Unavailable(Unavailable::Overloaded));
         };
-        let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
+            let point = self.point_of_reads(context);
             context.trace(|| Trace::Queried { point, handler, transcript });
         }
         let then = Then::Respond { client, response: Response::Answer(outcome), request: Some(request) };
-        let tag = if crate::mutant("read-without-a-point") { read.tag } else { read.tag.with(point) };
-        self.wait(tag, false, then, context);
+        self.wait_after_read(read.tag, then, context);
     }
 
     pub fn begin_scan(&mut self, client: ClientId, scan: Scan, context: &mut Context) {
-        let tag = self.undecided_in(&scan.table, &context.fates).with(self.fresh_point(context));
-        self.wait(tag, false, Then::Scan { client, scan }, context);
+        let tag = self.undecided_in(&scan.table, &context.fates).with(self.point_of_log());
+        self.confirm_and_wait(tag, Then::Scan { client, scan }, context);
     }
 
     /// Answers once the log so far is durable, which also proves that nobody had replaced this leader.
     pub fn vouch(&mut self, client: ClientId, response: Response, context: &mut Context) {
         let point = self.fresh_point(context);
         self.wait(point.into(), true, Then::Respond { client, response, request: None }, context);
+    }
+
+    /// The same with no write, for a `response` that rests on no undecided action.
+    pub fn vouch_for_read(&mut self, client: ClientId, response: Response, context: &mut Context) {
+        self.wait_after_read(Tag::default(), Then::Respond { client, response, request: None }, context);
     }
 
     /// For a request that must wait for other work of this leader.

@@ -124,6 +124,7 @@ impl Executor {
     /// Asks again for the notices that are overdue.
     pub fn tend_waiters(&mut self, context: &mut Context) {
         self.end_overdue_fetches(context);
+        self.tend_unconfirmed_reads(context);
         // Their senders have given up by now. Kept, they would pile up for as long as a shard upstream is down.
         self.barrier.abandon(context.now.saturating_sub(context.settings.request_timeout()), Then::is_a_request);
         let overdue = self.barrier.awaited_since(context.now.saturating_sub(context.settings.ask_after()));
@@ -147,6 +148,6 @@ impl Executor {
     }
 
     pub fn has_waiters(&self) -> bool {
-        self.barrier.waiting() > 0
+        self.barrier.waiting() > 0 || !self.unconfirmed.is_empty()
     }
 }

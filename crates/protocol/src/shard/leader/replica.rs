@@ -57,9 +57,21 @@ impl Leader {
         self.executor.committed(index, context);
     }
 
-    /// Whether it has put work off only to let the thread's other shards have a turn.
+    /// Gives the number of a round that its reads wait for, which the caller must send.
+    pub fn begin_read_round(&mut self) -> Option<u64> {
+        self.executor.begin_round()
+    }
+
+    pub fn confirm_read_round(&mut self, round: u64, context: &mut Context) {
+        self.executor.confirm_reads((round, 0), context);
+    }
+
+    /// Whether it has put work off only to let the thread's other shards have a turn, or has a round of reads to send.
     pub fn wants_turn(&self) -> bool {
-        self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work()) || self.split.wants_turn()
+        self.workflows.ran_out_of_time()
+            || (self.allowance == 0 && self.holds_work())
+            || self.split.wants_turn()
+            || self.executor.wants_round()
     }
 
     /// Whether no run, call or message waits for one of the next few ticks.

@@ -75,7 +75,7 @@ impl Workflows {
         match (stored_for(client, &key, read, context)?, input) {
             (Stored::Evicted(run), input) => {
                 if is_joining(client, (self.shard, run.start()), input, executor, context)
-                    && must_wait(client, until, executor, context)
+                    && must_wait(client, (until, true), executor, context)
                 {
                     add_waiter(self.evictions.clients_of(key), client, context.now, context.settings.request_timeout());
                 }
@@ -93,7 +93,7 @@ impl Workflows {
             (Stored::Nothing(listed), Some(StartInput { value: Some(input), body })) => {
                 return Some(Start::by_client(key, input, body, listed));
             }
-            (Stored::Nothing(_), _) => executor.vouch(client, Response::NotFound, context),
+            (Stored::Nothing(_), _) => executor.vouch_for_read(client, Response::NotFound, context),
         }
         None
     }
@@ -172,7 +172,9 @@ impl Workflows {
     }
 
     fn join(&mut self, client: ClientId, run: RunId, until: Until, executor: &mut Executor, context: &mut Context) {
-        if must_wait(client, until, executor, context) {
+        let is_unsettled = |start| executor.head().undecided.contains(start);
+        let is_start_settled = until == Until::Accepted && !self.live[&run].first_action.is_some_and(is_unsettled);
+        if must_wait(client, (until, is_start_settled), executor, context) {
             add_waiter(&mut self.run(run).clients, client, context.now, context.settings.request_timeout());
         }
     }
@@ -195,9 +197,16 @@ fn is_joining(
 }
 
 /// Whether the client waits for the end of a run that it has joined. If not, it is told that the run goes on.
-fn must_wait(client: ClientId, until: Until, executor: &mut Executor, context: &mut Context) -> bool {
-    if until == Until::Accepted {
-        executor.vouch(client, Response::Running, context);
+fn must_wait(
+    client: ClientId,
+    (until, is_start_settled): (Until, bool),
+    executor: &mut Executor,
+    context: &mut Context,
+) -> bool {
+    match until {
+        Until::Accepted if is_start_settled => executor.vouch_for_read(client, Response::Running, context),
+        Until::Accepted => executor.vouch(client, Response::Running, context),
+        Until::Ended => {}
     }
     until == Until::Ended
 }

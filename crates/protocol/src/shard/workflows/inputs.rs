@@ -66,9 +66,11 @@ impl Inputs {
         let whole_bytes = self.whole_bytes + delta.as_ref().unwrap_or(value).len();
         self.whole_bytes = (whole_bytes <= WHOLE_BYTES).then_some(whole_bytes)?;
         self.earlier.note(step, value);
-        Some(delta.map(GivenInput::Delta).unwrap_or_else(|| match find_input(value, self.started_with.trim_ascii_end()) {
-            Some(found) => GivenInput::AroundStart(value.slice(..found.start), value.slice(found.end..)),
-            None => GivenInput::Whole(value.clone()),
+        Some(delta.map(GivenInput::Delta).unwrap_or_else(|| {
+            match find_input(value, self.started_with.trim_ascii_end()) {
+                Some(found) => GivenInput::AroundStart(value.slice(..found.start), value.slice(found.end..)),
+                None => GivenInput::Whole(value.clone()),
+            }
         }))
     }
 
@@ -121,7 +123,9 @@ impl Inputs {
             GivenInput::AsStarted => (reader.equal(&self.started_with, &value), Some(self.started_with.clone())),
             GivenInput::Whole(earlier) => (reader.equal(&earlier, &value), Some(earlier)),
             GivenInput::Digest { meaning, .. } => (Some(reader.digest(&value) == meaning), None),
-            GivenInput::Decided | GivenInput::AroundStart(..) | GivenInput::Delta(_) => return Err("it was begun by a worker"),
+            GivenInput::Decided | GivenInput::AroundStart(..) | GivenInput::Delta(_) => {
+                return Err("it was begun by a worker");
+            }
         };
         match is_equal {
             _ if crate::mutant("replay-ignores-inputs") => Ok(first),

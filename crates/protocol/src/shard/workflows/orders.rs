@@ -145,6 +145,9 @@ impl Workflows {
     ) {
         if response == Response::Done && request.run_order().and_then(question_in).is_some() {
             return self.await_answer(run, (client, request), executor, context);
+        } else if matches!(request.run_order(), Some(RunOrder::View { .. })) {
+            let then = Then::Respond { client, response, request: Some(request) };
+            return executor.wait_after_read(self.run(run).progress.tag.clone(), then, context);
         }
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
@@ -193,7 +196,8 @@ impl Workflows {
         let RunOrder::Signal { name, id: signal_id, value, .. } = order else { return true };
         let (run, bytes) =
             (self.live.get_mut(&id).expect("the run is live"), name.len() + signal_id.len() + value.len());
-        let adds_a_place = (run.start.input.len() + run.progress.held_bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
+        let adds_a_place =
+            (run.start.input.len() + run.progress.held_bytes() + bytes) / BYTES_OF_A_PLACE > run.extra_places;
         let shares = if bytes <= SMALL_SIGNAL_BYTES { 3 } else { 2 };
         let most = shares * env.settings.live_runs;
         // However full the memory is, each run has a little left for its last signals.

@@ -14,7 +14,10 @@ use sha2::{Digest, Sha256};
 
 pub use self::runs::{Deciding, WorkerRuns};
 pub(super) use self::waits::full_name;
-use super::{branch::Branch, earlier_inputs::LARGE_BYTES, limits::JOURNAL_BYTES, proxy::digest_in_replay, receipts::Receipts, signal::TakenSignal, wakers::KeptWaker};
+use super::{
+    branch::Branch, earlier_inputs::LARGE_BYTES, limits::JOURNAL_BYTES, proxy::digest_in_replay, receipts::Receipts,
+    signal::TakenSignal, wakers::KeptWaker,
+};
 #[cfg(doc)]
 use crate::Flow;
 use crate::{

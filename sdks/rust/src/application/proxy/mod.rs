@@ -31,11 +31,11 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 pub use self::decision::Decision;
-pub(super) use self::{decision::Seed, long_inputs::digest_in_replay};
 pub use self::{
     decision::Names,
     history::{History, Terms},
 };
+pub(super) use self::{decision::Seed, long_inputs::digest_in_replay};
 use self::{
     decision::{Command, Wait},
     history::{Activation, dropped_by},

@@ -4,6 +4,7 @@
 //! [`replica`] is what replication and the coordinator see.
 
 mod dispatch;
+mod held_work;
 mod queues;
 mod replica;
 mod workers;
@@ -14,7 +15,6 @@ use super::{
     executor::{Executor, Then},
     kills::{self, Kills},
     lifetimes::Lifetimes,
-    queue::Queue,
     recall::close_step,
     split::Split,
     watermarks::{Watermarks, log_if_higher},
@@ -42,7 +42,7 @@ pub struct Leader {
     backup: Backup,
     lifetimes: Lifetimes,
     /// Work that came while none was being taken.
-    held: Queue<LeaderMessage>,
+    held: held_work::HeldWork,
     /// How much of it this turn may still take.
     allowance: usize,
     /// The queue that goes first when there is room again.
@@ -69,7 +69,7 @@ impl Leader {
             split,
             backup: Backup::default(),
             lifetimes: Lifetimes::default(),
-            held: Queue::default(),
+            held: Default::default(),
             allowance: 0,
             first_queue: 0,
             is_held_back: false,
@@ -113,7 +113,7 @@ impl Leader {
             LeaderMessage::Split(message) if backup.is_holding() || (message.is_logged() && !takes_work) => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
-                split.move_unblocked_to(held);
+                split.move_unblocked_to(&mut held.usual);
             }
             LeaderMessage::Request { client, request: ShardRequest::Backup(step) } => {
                 // A restore learns from it which runs have ended, and services hear only of those that have called them.
@@ -129,12 +129,12 @@ impl Leader {
                 services.for_each(|service| activity.add_zeros(&service.name, &context.catalog));
                 context.respond(client, Response::Activity(Box::new(activity)));
             }
-            work if held.is_empty() && takes_work => self.work_on(work, context),
-            work if held.has_room_for(work.size(), context) => held.push(work.size(), work),
-            LeaderMessage::Request { client, .. } => {
-                context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+            work if takes_work && held.lets_pass(&work) => self.work_on(work, context),
+            work => {
+                if let Some(LeaderMessage::Request { client, .. }) = held.hold(work, context) {
+                    context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+                }
             }
-            _ => {}
         }
     }
 
@@ -151,7 +151,7 @@ impl Leader {
             self.split.use_turn(self.takes_work(context), &mut self.executor, context);
         }
         self.split.resume(&mut self.effects, &mut self.workflows, &mut self.executor, context);
-        self.split.move_unblocked_to(&mut self.held);
+        self.split.move_unblocked_to(&mut self.held.usual);
         self.workflows.note_open_slots(self.split.open_slots(), context.now);
 
         let released = self.executor.take_released();
@@ -216,7 +216,7 @@ impl Leader {
         self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);
         self.split.tick(self.takes_work(context), &mut self.effects, &mut self.executor, context);
-        self.split.move_unblocked_to(&mut self.held);
+        self.split.move_unblocked_to(&mut self.held.usual);
         if self.takes_work(context) {
             self.workflows.give_second_tries(&mut self.executor, context);
         }

@@ -46,8 +46,8 @@ impl Leader {
     }
 
     fn take_held_work(&mut self, context: &mut Context) -> bool {
-        let Some(work) = (self.allowance > 0).then(|| self.held.pop()).flatten() else { return false };
-        self.allowance -= 1;
+        let Some((work, weight)) = (self.allowance > 0).then(|| self.held.pop()).flatten() else { return false };
+        self.allowance = self.allowance.saturating_sub(weight);
         self.work_on(work, context);
         true
     }

@@ -22,7 +22,7 @@ impl Workflows {
         let run = &self.live[&id];
         let is_news = |sent: &&Sent| !sent.is_marked_unwanted && !sent.is_put_off && run.is_unwanted(sent, context);
         let positions: Vec<_> =
-            run.progress.sent.iter().map(|sent| &**sent).filter(is_news).map(|sent| sent.position).collect();
+            run.progress.sent.of_steps(&context.catalog).filter(is_news).map(|sent| sent.position).collect();
         for position in positions {
             let mark = |sent: &mut Sent| !std::mem::replace(&mut sent.is_marked_unwanted, true);
             self.send_chain((id, position), mark, executor, context);

@@ -10,7 +10,7 @@ import sys
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,6 +32,7 @@ class Cluster:
 
     program: str
     folder: Path
+    flags: Sequence[str] = ()
 
     def command(self, *words: object) -> str:
         done = subprocess.run([self.program, *map(str, words), "--dir", self.folder], capture_output=True, text=True)
@@ -45,7 +46,7 @@ class Cluster:
         began = time.monotonic()
         self.folder.mkdir(parents=True, exist_ok=True)
         (self.folder / "cluster.json").unlink(missing_ok=True)
-        words = [self.program, "up", "--dir", self.folder, "--flush-ms", flush_ms, *flags]
+        words = [self.program, "up", "--dir", self.folder, "--flush-ms", flush_ms, *self.flags, *flags]
         up = Process(self.folder.with_suffix(".log"), words, start_new_session=False)
         try:
             await_listing(self.folder, up, seconds=300, pause=0.02)

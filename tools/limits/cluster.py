@@ -35,7 +35,8 @@ class Cluster:
     flags: Sequence[str] = ()
 
     def command(self, *words: object) -> str:
-        done = subprocess.run([self.program, *map(str, words), "--dir", self.folder], capture_output=True, text=True)
+        command = [self.program, *map(str, words), "--dir", str(self.folder)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode:
             sys.exit(f"`{words[0]}` failed:\n{done.stdout[-1500:]}{done.stderr[-1500:]}")
         return done.stdout

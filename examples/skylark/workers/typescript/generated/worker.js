@@ -2237,7 +2237,7 @@ function wrapCombinators() {
 
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
-import { createHash } from "node:crypto";
+import { createHash as createHash2 } from "node:crypto";
 
 // ../../../../sdks/typescript/src/additions.ts
 var ADDED = "+";
@@ -2302,6 +2302,22 @@ var Receipts = class {
     this.#toldAsHeld ^= changed;
     const held = changed & this.#unseen;
     return [...patches("taken", taken), ...patches("held", held), ...patches("seen", changed ^ held)];
+  }
+};
+
+// ../../../../sdks/typescript/src/replayed-inputs.ts
+import { createHash } from "node:crypto";
+var LARGE_BYTES = 1 << 10;
+var WHOLE_BYTES = 16 << 20;
+var ReplayedInputs = class {
+  #bytes = 0;
+  shorten(command) {
+    if (command[0] !== "chain") return command;
+    const input = Buffer.from(stringify([command[3]])).subarray(1, -1);
+    if (input.length < LARGE_BYTES) return command;
+    this.#bytes += input.length;
+    if (this.#bytes <= WHOLE_BYTES) return command;
+    return [...command.slice(0, 3), `sha256:${createHash("sha256").update(input).digest("hex")}`, ...command.slice(4)];
   }
 };
 
@@ -2397,7 +2413,7 @@ var Run = class {
   draw() {
     this.checkActive();
     this.#hasUntoldDraws = true;
-    return createHash("sha256").update(`${this.seed}:${this.#draws++}`).digest();
+    return createHash2("sha256").update(`${this.seed}:${this.#draws++}`).digest();
   }
   /** The next random bytes for a package that has asked the platform. */
   drawFor(name) {
@@ -2405,7 +2421,7 @@ var Run = class {
     const count = (draws.get(name) ?? 0) + 1;
     draws.set(name, count);
     this.#hasUntoldDraws ||= name === OWN2;
-    return createHash("sha256").update(`${this.seed}:${name}:${count}`).digest();
+    return createHash2("sha256").update(`${this.seed}:${name}:${count}`).digest();
   }
   read(number, schema, sent) {
     this.#isReading = true;
@@ -2441,6 +2457,7 @@ var Run = class {
    */
   activate(activations, done, stops) {
     const decisions = [];
+    const inputs = new ReplayedInputs();
     let next = 0;
     const isReplay = activations.length > 1;
     const inTurn = (goOn) => {
@@ -2475,7 +2492,7 @@ var Run = class {
           this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN2) ?? 0]);
           this.#hasUntoldDraws = false;
         }
-        decisions.push(this.#commands);
+        decisions.push(this.isReplaying ? this.#commands.map((it) => inputs.shorten(it)) : this.#commands);
         this.#commands = [];
       }
       this.#isActive = false;
@@ -3350,10 +3367,10 @@ var Connection = class {
 };
 
 // ../../../../sdks/typescript/src/build-label.ts
-import { createHash as createHash2 } from "node:crypto";
+import { createHash as createHash3 } from "node:crypto";
 function buildLabel(manifest) {
   const hashes = loadedScripts().map((it) => it.hash);
-  return createHash2("sha256").update(JSON.stringify([manifest, hashes.sort()])).digest("hex").slice(0, 12);
+  return createHash3("sha256").update(JSON.stringify([manifest, hashes.sort()])).digest("hex").slice(0, 12);
 }
 
 // ../../../../sdks/typescript/src/host.ts

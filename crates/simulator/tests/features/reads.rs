@@ -112,16 +112,16 @@ fn a_poll_does_not_show_a_run_whose_start_is_unsaved() {
     assert_eq!(cluster.response(poll), None);
 }
 
-/// The leader has asked its followers once. Their answers are in its inbox when it wakes, behind a second read, and it has
-/// been replaced meanwhile. It can reach its followers, and hears nothing else from them.
+/// The leader has asked its followers once, and their answers are late or lost. It is replaced in its sleep, and wakes to a
+/// second read. From then on only rounds get through.
 #[test]
 fn a_replaced_leader_answers_no_read_from_what_it_knows() {
-    for which in 0..4 {
+    for (which, answers) in (0..4).flat_map(|which| [(which, Link::Held), (which, Link::Cut)]) {
         let mut cluster = start();
         let (shard, request, stale_answer) = reads(&cluster)[which].clone();
         let old = cluster.leader(shard).unwrap();
         let others: Vec<NodeId> = cluster.nodes().into_iter().filter(|&node| node != old).collect();
-        cluster.set_links(&others, &[old], Link::Held);
+        cluster.set_links(&others, &[old], answers);
         cluster.submit(old, request.clone());
         cluster.run_for(5 * MILLISECOND);
         cluster.pause(old);
@@ -136,7 +136,9 @@ fn a_replaced_leader_answers_no_read_from_what_it_knows() {
         });
         let late = cluster.submit(old, request);
         cluster.resume(old);
-        cluster.run_for(MILLISECOND);
+        if answers == Link::Held {
+            cluster.run_for(MILLISECOND);
+        }
         cluster.set_links(&others, &[old], Link::Open);
         cluster.run_for(20 * MILLISECOND);
         assert_ne!(cluster.response(late), Some(&stale_answer), "read {which}");

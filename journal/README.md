@@ -159,6 +159,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [admission](admission.md) | When to refuse, and whom: a bound on runs, after two windows that learned and were fooled |
 | [gate](gate.md) | One gate in place of eight mechanisms of admission, a budget for refusals, and leaving an unfit ingress |
 | [timers-due-together](timers-due-together.md) | Why many timers or schedules at one moment no longer hold up other runs |
+| [cliffs](cliffs.md) | Much data, and other shapes of work than the checkout: each limit beside its goal |
+| [agents-and-reads](agents-and-reads.md) | Inputs as deltas, reads with no flush, and crowds of children |
 | [build-settings](build-settings.md) | What one codegen unit and fat link-time optimisation gain, and cost |
 | [simpler-admission](simpler-admission.md) | What each rule of admission is worth, and a lock convoy in the load generator |
 | [comparison](comparison.md) | Giving Restate and DBOS their best case |

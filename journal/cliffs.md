@@ -1,0 +1,3 @@
+# The cliffs
+
+[`tools/limits`](../tools/limits/README.md) has each row. [Agents and reads](agents-and-reads.md) has the decisions.

@@ -27,6 +27,21 @@ Temporal was not read for this.
 ## Figures
 
 The goal is 10,000 streams of 50 items a second, each within a flush and 5 ms. That is not shown. [The figures](../docs/coding/streams.md#speed) were taken at a load of 130 to 220 on 32 cores, and that of 200 streams with the profile `ci`.
-At 10,000 a try was aborted, and the cause was not looked for. Each item of a call costs an action, an acknowledgement and a page. To gather the items of many runs in one message is the first thing to try.
+Each item of a call costs an action, an acknowledgement and a page. To gather the items of many runs in one message is the first thing to try.
+
+## Why 10,000 streams failed
+
+We suspected descriptors, limits on connections and the driver's threads. There were three other causes.
+
+| cause | how it showed | change |
+|---|---|---|
+| An effect has room for 1,024 calls on a shard until answers earn it more, and a call that streams answers last. The others began seconds late, and then emitted all that was due at once. | 10,000 streams of only 3 items a second had a p99 of 4.8 s. | Each call that has emitted earns room for one more. In a pair on five busy cores, the p99 was 0.57 s. |
+| The benchmark left `--shards` at one, so one thread had every run. An item costs that thread about 15 µs, and the whole cluster about 38. | One thread had three quarters of the shard threads' time. On a quiet host of 32 cores, 5,000 streams had a p50 of 274 ms. | The benchmark asks for an instance for each 20,000 items a second. |
+| A home that fell behind still got a message for each item, and a copy of all that was unsaved every quarter of a second. | A backlog that only grew. | While an acknowledgement is late, items wait and go together. Resends back off. |
+
+The 5,000 streams above had the batches: one thread carried 250,000 items a second, nearly four times what it can take one by one, and all were read in order. Neither that change nor the backing off was timed alone.
+A fixed number of messages in flight was not built, since it would delay a quick stream's items by up to a flush on a well home.
+
+**Nothing admits items, so a large overload is not clean.** With 500,000 a second on one instance, or on five busy cores, a try was aborted. In the second case the logs showed starved nodes, and leaders that changed.
 
 Each of the six deliberate bugs is caught by a scripted story, and by the sweep of generated workflows.

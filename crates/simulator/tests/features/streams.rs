@@ -1,8 +1,9 @@
 //! Workflows and their calls write to streams, which readers follow. Each story is told of linked code, and of code in a worker.
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, NodeId, Response, RunOrder, SECOND, Settings,
-    Shown, Signal, Stream, StreamCursor, StreamEvent, StreamPage, StreamRead, Table, Unclear, Workflow, emit,
+    Action, Application, Cause, Effect, Event, Failure, Flow, Handler, Idempotent, MILLISECOND, NodeId, Response,
+    RunOrder, SECOND, Settings, Shown, Signal, Stream, StreamCursor, StreamEvent, StreamPage, StreamRead, Table, Trace,
+    Unclear, Until, Workflow, emit,
 };
 use tidewater_simulator::{
     Cluster, Reshaped, ShortTurns, Ticket, WorkerPlan, check, generated::GeneratedStories, sweep, value,
@@ -217,6 +218,64 @@ fn a_call_may_emit_more_than_a_journal_holds_but_an_item_over_a_mebibyte_aborts_
         let expected = (0..12_000).map(|line| line.to_string()).chain(["abort 0".into()]);
         assert!(read_on(cluster, &mut cursor()).into_iter().eq(expected));
     });
+}
+
+/// Its call emits so many lines, evenly over the time that the outside takes.
+static SPEECH: Workflow<usize, ()> = Workflow::new("diaries", "speech");
+
+async fn speech(flow: Flow, lines: usize) -> Result<(), Failure> {
+    flow.call(&DICTATE, "all", &(lines, 0, true)).await
+}
+
+fn begin_speeches(count: usize, lines: usize, outside_takes: u64) -> Cluster {
+    let application = Application::new().workflow(&SPEECH, speech).idempotent_effect(&DICTATE, Model);
+    let mut cluster = stage::start(application, Settings::default());
+    cluster.run_for(5 * SECOND);
+    cluster.delay_outside(outside_takes);
+    for id in 0..count {
+        let start = SPEECH.start(cluster.layout(), &id.to_string(), &lines, Until::Accepted);
+        cluster.submit(members_of(&cluster, "diaries")[0], start);
+        cluster.run_for(MILLISECOND);
+    }
+    cluster
+}
+
+/// How many items the homes have logged, and in how many actions.
+fn logged_items(cluster: &Cluster) -> (usize, usize) {
+    let count = |is_sought: fn(&Trace) -> bool| {
+        cluster.history().events(0).filter(|(_, event)| matches!(event, Event::Trace(it) if is_sought(it))).count()
+    };
+    let takes_items = |trace: &Trace| match trace {
+        Trace::Acted { action, .. } => matches!(**action, Action::Advance { cause: Cause::Items, .. }),
+        _ => false,
+    };
+    (count(|trace| matches!(trace, Trace::Streamed { .. })), count(takes_items))
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn calls_that_emit_make_room_for_more_before_any_has_ended() {
+    let mut cluster = begin_speeches(2_000, 1, 8 * SECOND);
+    cluster.run_for(SECOND);
+    assert_eq!(logged_items(&cluster).0, 2_000);
+}
+
+#[test]
+fn a_calls_items_go_one_by_one_to_a_prompt_home_and_together_to_a_late_one() {
+    let mut cluster = begin_speeches(1, 1_000, SECOND);
+    cluster.run_for(300 * MILLISECOND);
+    let (items, actions) = logged_items(&cluster);
+    assert!(items > 200 && actions == items, "{items} items in {actions} actions");
+
+    let homes = members_of(&cluster, "diaries");
+    homes.iter().for_each(|&node| cluster.hold_flushes(node));
+    cluster.run_for(200 * MILLISECOND);
+    homes.iter().for_each(|&node| cluster.release_flushes(node));
+    cluster.run_for(2 * SECOND);
+    let (items, actions) = logged_items(&cluster);
+    assert!(items == 1_000 && actions < 900, "{items} items in {actions} actions");
+    cluster.come_to_rest().unwrap();
+    assert_eq!(check(&mut cluster), []);
 }
 
 #[test]

@@ -48,8 +48,10 @@ fn main() -> Result<ExitCode> {
         return Ok(streams::expose(questions::expose(program)).main());
     }
     let Arguments { scratch, flush_ms, benchmark } = Arguments::parse();
-    let cluster = Cluster::start(&scratch, flush_ms)?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let instances = if let Benchmark::Streams(arguments) = &benchmark { arguments.instances() } else { 1 };
+    let cluster = Cluster::start(&scratch, flush_ms, instances)?;
+    let threads = (std::thread::available_parallelism()?.get() / 6).max(2);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     match benchmark {
         Benchmark::Questions(arguments) => runtime.block_on(questions::measure(cluster.folder.path(), arguments))?,
         Benchmark::Streams(arguments) => runtime.block_on(streams::measure(cluster.folder.path(), arguments))?,
@@ -63,9 +65,10 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start(scratch: &Path, flush_ms: u32) -> Result<Cluster> {
+    fn start(scratch: &Path, flush_ms: u32, instances: u32) -> Result<Cluster> {
         let (folder, mut up) = (tempfile::tempdir_in(scratch)?, Command::new(env::current_exe()?));
-        up.args(["up", "--flush-ms", &flush_ms.to_string(), "--dir"]).arg(folder.path());
+        up.args(["up", "--flush-ms", &flush_ms.to_string(), "--shards", &instances.to_string()]);
+        up.arg("--dir").arg(folder.path());
         let mut cluster = Cluster { up: up.stdin(Stdio::null()).stdout(Stdio::null()).spawn()?, folder };
         while !cluster.folder.path().join("cluster.json").exists() {
             ensure!(cluster.up.try_wait()?.is_none(), "the cluster did not start");

@@ -3,14 +3,12 @@
 use std::{
     convert::Infallible,
     path::Path,
-    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use hdrhistogram::Histogram;
-use parking_lot::Mutex;
 use tidewater::{Application, Failure, Flow, HttpClient, PlainStep, Program, Stream, Workflow, emit};
 use tokio::time::{Instant, sleep_until};
 
@@ -25,6 +23,8 @@ static WORDS: Stream<(u32, u64)> = Stream::new("words");
 /// Items are not timed until every call is under way.
 const WARM_UP_SECONDS: u32 = 2;
 const STREAMS_OF_A_CONNECTION: usize = 500;
+/// A second. An instance has one thread, which this keeps under half busy.
+const ITEMS_OF_AN_INSTANCE: u32 = 20_000;
 const RETRY: Duration = Duration::from_millis(500);
 
 fn now() -> u64 {
@@ -65,6 +65,15 @@ pub struct Arguments {
     rate: u32,
     #[arg(long, default_value_t = 10)]
     seconds: u32,
+    /// Instances of the workflow's service and of the call's [default: one for each 20,000 items a second]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    shards: Option<u32>,
+}
+
+impl Arguments {
+    pub fn instances(&self) -> u32 {
+        self.shards.unwrap_or(self.streams.saturating_mul(self.rate).div_ceil(ITEMS_OF_AN_INSTANCE))
+    }
 }
 
 #[derive(serde::Deserialize)]
@@ -72,7 +81,7 @@ struct Listed {
     ingress: Vec<String>,
 }
 
-pub async fn measure(cluster: &Path, Arguments { streams, rate, seconds }: Arguments) -> Result<()> {
+pub async fn measure(cluster: &Path, Arguments { streams, rate, seconds, .. }: Arguments) -> Result<()> {
     let (client, items) = (HttpClient::new(cluster)?, rate * (seconds + WARM_UP_SECONDS));
     let Listed { ingress } = serde_json::from_slice(&std::fs::read(cluster.join("cluster.json"))?)?;
     // The calls begin within one second, once all runs have their readers.
@@ -85,37 +94,46 @@ pub async fn measure(cluster: &Path, Arguments { streams, rate, seconds }: Argum
     };
     let paths: Vec<_> = stream::iter(0..streams).map(start).buffer_unordered(256).try_collect().await?;
 
-    let (waits, mut readers) = (Arc::new(Mutex::new(Histogram::new(3)?)), vec![]);
+    let mut openings = vec![];
     for (paths, ingress) in
         paths.chunks(STREAMS_OF_A_CONNECTION.min(paths.len().div_ceil(3))).zip(ingress.iter().cycle())
     {
         let connection = reqwest::Client::builder().http2_prior_knowledge().no_proxy().build()?;
-        for path in paths {
-            let (connection, url) = (connection.clone(), format!("{ingress}{path}"));
-            let response = connection.get(&url).send().await?.error_for_status()?;
-            readers.push(tokio::spawn(read(
-                (connection, url, response),
-                (rate * WARM_UP_SECONDS, items),
-                waits.clone(),
-            )));
-        }
+        let urls = Vec::from_iter(paths.iter().map(|path| format!("{ingress}{path}")));
+        openings.push(async move {
+            let mut readers = vec![];
+            for url in urls {
+                let response = connection.get(&url).send().await?.error_for_status()?;
+                readers.push(tokio::spawn(read((connection.clone(), url, response), (rate * WARM_UP_SECONDS, items))));
+            }
+            anyhow::Ok(readers)
+        });
     }
-    let mut reconnections = 0;
-    for reader in readers {
-        reconnections += reader.await??;
+    let readers = try_join_all(openings).await?;
+    ensure!(now() < begins, "the calls began before all streams had their readers; try fewer --streams");
+    let (mut waits, mut reconnections) = (Histogram::new(3)?, 0);
+    for reader in readers.into_iter().flatten() {
+        let reading = reader.await??;
+        reading.waits.into_iter().try_for_each(|wait| waits.record(wait))?;
+        reconnections += reading.reconnections;
     }
-    let waits = waits.lock();
     println!("{streams} streams of {rate} items a second, all read once and in order: {}", crate::describe(&waits));
     println!("readers reconnected {reconnections} times");
     Ok(())
 }
 
-/// As a browser does, it reconnects if a busy ingress ends the body early. It gives how often.
+struct Reading {
+    /// Of the items that are timed, in microseconds.
+    waits: Vec<u64>,
+    reconnections: u32,
+}
+
+/// As a browser does, it reconnects if a busy ingress ends the body early.
 async fn read(
     (connection, url, mut response): (reqwest::Client, String, reqwest::Response),
     (untimed, items): (u32, u32),
-    waits: Arc<Mutex<Histogram<u64>>>,
-) -> Result<u32> {
+) -> Result<Reading> {
+    let mut waits = Vec::with_capacity(items as usize);
     let (mut next, mut unread, mut last_id, mut reconnections) = (0, vec![], vec![], 0);
     while last_id != b"end" {
         let Some(piece) = response.chunk().await? else {
@@ -134,12 +152,12 @@ async fn read(
                 ensure!(number == next, "item {number} came in the place of {next}");
                 next += 1;
                 if number >= untimed {
-                    waits.lock().record(arrived.saturating_sub(emitted))?;
+                    waits.push(arrived.saturating_sub(emitted));
                 }
             }
         }
         unread.drain(..whole);
     }
     ensure!(next == items, "a stream ended after {next} of its {items} items");
-    Ok(reconnections)
+    Ok(Reading { waits, reconnections })
 }

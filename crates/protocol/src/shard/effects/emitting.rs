@@ -2,19 +2,25 @@
 //!
 //! A call never waits. But its answer is recorded only once all of its items are durable, so a step that has succeeded has lost
 //! none. Any other end of a try drops what is left, since the home then tells the readers that its items are void.
+//!
+//! A message costs the home far more than an item does. So while the home is late with an acknowledgement, new items wait and then
+//! go together, as in Nagle's algorithm. Too many streams then arrive later, in larger batches, and their backlog does not grow.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::Effects;
+use super::{Effects, rooms::Rooms};
 use crate::{
-    Emitted, Micros, StepId,
+    Emitted, HandlerId, MILLISECOND, Micros, StepId,
     application::VALUE_BYTES,
-    context::Context,
+    context::{Context, Environment},
     message::{ItemBatch, ItemsSaved, LeaderMessage, Piece, TryId},
-    shard::executor::{Executor, Then},
+    shard::{
+        chain::next_hop,
+        executor::{Executor, Then},
+    },
     speculation::Tag,
 };
 
@@ -25,6 +31,9 @@ const MOST_UNSAVED_BYTES_IN_ALL: usize = 128 << 20;
 const BATCH_BYTES: usize = 64 << 10;
 /// So much of one try is on its way at most, but for one message.
 const WINDOW_BYTES: usize = 1 << 20;
+/// An acknowledgement is late once it has taken this much longer than a commit and a round trip.
+const LATE_BY: Micros = 8 * MILLISECOND;
+const MOST_DOUBLINGS: u32 = 3;
 
 /// The tries under way that have emitted.
 #[derive(Default)]
@@ -36,6 +45,7 @@ pub struct Emitters {
 
 struct Emitter {
     id: TryId,
+    effect: HandlerId,
     /// The number of the first unsaved piece.
     saved: u64,
     unsaved: VecDeque<Piece>,
@@ -45,11 +55,38 @@ struct Emitter {
     sent_bytes: usize,
     /// When the home last took some, or when the oldest was sent.
     last_progress: Micros,
+    /// Since then. Each doubles the wait for the next, or a home that is only behind would be sent ever more copies.
+    resends: u32,
+    /// One message at a time is timed: the number of the piece after it, and when its acknowledgement is late.
+    timed: Option<(u64, Micros)>,
     has_overflowed: bool,
     answer: Option<Bytes>,
 }
 
+fn time_to_acknowledge(env: &Environment) -> Micros {
+    env.settings.flush.max(env.flush_takes) + 2 * env.round_trip + LATE_BY
+}
+
 impl Emitter {
+    fn new(id: TryId, effect: HandlerId) -> Emitter {
+        let (saved, unsaved, unsaved_bytes, sent, sent_bytes, last_progress, resends, timed, has_overflowed, answer) =
+            Default::default();
+        Emitter {
+            id,
+            effect,
+            saved,
+            unsaved,
+            unsaved_bytes,
+            sent,
+            sent_bytes,
+            last_progress,
+            resends,
+            timed,
+            has_overflowed,
+            answer,
+        }
+    }
+
     /// Gives the piece's size.
     fn push(&mut self, piece: Piece) -> usize {
         let bytes = piece.size();
@@ -59,8 +96,11 @@ impl Emitter {
     }
 
     fn send(&mut self, step: StepId, context: &mut Context) {
+        self.timed.take_if(|&mut (end, _)| end <= self.saved || self.sent == 0);
         if self.sent == 0 {
             self.last_progress = context.now;
+        } else if self.timed.is_some_and(|(_, late_at)| late_at < context.now) {
+            return;
         }
         while self.sent < self.unsaved.len() && self.sent_bytes < WINDOW_BYTES {
             let (first, end) = (self.saved + self.sent as u64, self.sent_bytes + BATCH_BYTES);
@@ -71,6 +111,7 @@ impl Emitter {
             });
             let pieces = Vec::from_iter(fitting.cloned());
             self.sent += pieces.len();
+            self.timed.get_or_insert((self.saved + self.sent as u64, context.now + time_to_acknowledge(context)));
             let batch = ItemBatch { step, by: self.id, first, pieces };
             context.send_to_leader(step.run.home, LeaderMessage::Items(Box::new(batch)));
         }
@@ -84,9 +125,12 @@ impl Emitters {
 
     /// The step's try is over, and has no answer to record.
     #[inline]
-    pub fn end_try(&mut self, step: StepId) {
-        if !self.is_empty() {
-            self.unsaved_bytes -= self.tries.remove(&step).map_or(0, |emitter| emitter.unsaved_bytes);
+    pub fn end_try(&mut self, step: StepId, rooms: &mut Rooms) {
+        if !self.is_empty()
+            && let Some(emitter) = self.tries.remove(&step)
+        {
+            self.unsaved_bytes -= emitter.unsaved_bytes;
+            rooms.ended_emitting(emitter.effect);
         }
     }
 
@@ -112,9 +156,9 @@ impl Effects {
         let emitter = tries.entry(step).or_insert_with(|| {
             *next_serial += 1;
             let id = TryId { shard: executor.shard(), incarnation: executor.incarnation(), serial: *next_serial };
-            let (saved, unsaved, unsaved_bytes, sent, sent_bytes, last_progress, has_overflowed, answer) =
-                Default::default();
-            Emitter { id, saved, unsaved, unsaved_bytes, sent, sent_bytes, last_progress, has_overflowed, answer }
+            let effect = next_hop(&self.open[&step].chain).handler;
+            self.rooms.began_emitting(effect);
+            Emitter::new(id, effect)
         });
         for item in items {
             if !emitter.has_overflowed {
@@ -139,24 +183,23 @@ impl Effects {
         };
         let count = emitter.unsaved.len().min((next - emitter.saved) as usize);
         let bytes: usize = emitter.unsaved.drain(..count).map(|piece| piece.size()).sum();
-        (emitter.saved, emitter.last_progress) = (emitter.saved + count as u64, context.now);
+        (emitter.saved, emitter.last_progress, emitter.resends) = (emitter.saved + count as u64, context.now, 0);
         (emitter.sent, emitter.sent_bytes) =
             (emitter.sent.saturating_sub(count), emitter.sent_bytes.saturating_sub(bytes));
         emitter.unsaved_bytes -= bytes;
         self.emitters.unsaved_bytes -= bytes;
         emitter.send(step, context);
         if let Some(answer) = emitter.answer.take_if(|_| emitter.unsaved.is_empty()) {
-            self.emitters.end_try(step);
+            self.emitters.end_try(step, &mut self.rooms);
             executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
         }
     }
 
     pub fn resend_items(&mut self, context: &mut Context) {
-        let overdue = context.now.saturating_sub(context.settings.resend_after());
-        for (&step, emitter) in
-            self.emitters.tries.iter_mut().filter(|(_, it)| it.sent > 0 && it.last_progress <= overdue)
-        {
-            (emitter.sent, emitter.sent_bytes) = (0, 0);
+        let (now, wait) = (context.now, context.settings.resend_after());
+        let is_overdue = |it: &Emitter| it.sent > 0 && it.last_progress + (wait << it.resends) <= now;
+        for (&step, emitter) in self.emitters.tries.iter_mut().filter(|(_, it)| is_overdue(it)) {
+            (emitter.sent, emitter.sent_bytes, emitter.resends) = (0, 0, MOST_DOUBLINGS.min(emitter.resends + 1));
             context.locate(step.run.home);
             emitter.send(step, context);
         }

@@ -211,7 +211,7 @@ impl Effects {
 
     fn end(&mut self, step: StepId) -> Call {
         let call = self.open.remove(&step).expect("a call ends once");
-        self.emitters.end_try(step);
+        self.emitters.end_try(step, &mut self.rooms);
         self.rooms.leave(next_hop(&call.chain).handler, call.is_dependent(), call.called.is_some());
         call
     }
@@ -451,7 +451,7 @@ impl Effects {
 
     /// Has the external system asked again after a pause.
     fn note_unclear(&mut self, step: StepId, cause: String, defect: Option<Failure>, context: &mut Context) {
-        self.emitters.end_try(step);
+        self.emitters.end_try(step, &mut self.rooms);
         let call = self.open.get_mut(&step).expect("the call is open");
         let tally = self.tallies.entry(next_hop(&call.chain).handler).or_default();
         (call.is_answered, call.runner) = (false, Runner::Anyone);

@@ -43,6 +43,8 @@ struct Room {
     dependent: usize,
     /// Those of the open calls that no worker took when they were last counted.
     held_up: usize,
+    /// Those of the open calls whose tries have emitted. Their outside is answering, however long it takes to finish.
+    emitting: usize,
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
@@ -84,7 +86,7 @@ impl Room {
 
     fn is_full(&self, env: &Environment) -> bool {
         let slow_by = (self.usual_answer.saturating_sub(SLOW_ANSWER) / MILLISECOND) as usize;
-        let earned = (EARNED_BY_A_MILLISECOND * slow_by).min(MOST_EARNED);
+        let earned = (EARNED_BY_A_MILLISECOND * slow_by).max(self.emitting).min(MOST_EARNED);
         // A window that shrinks must not leave all its places to intents that wait for a stopped shard.
         let excess = self.dependent.saturating_sub(self.window(env) * 3 / 4);
         self.intents - excess >= self.window(env)
@@ -145,6 +147,14 @@ impl Rooms {
         let room = self.of(effect);
         room.is_done_waiting = true;
         room.usual_answer = (31 * room.usual_answer + took) / 32;
+    }
+
+    pub fn began_emitting(&mut self, effect: HandlerId) {
+        self.of(effect).emitting += 1;
+    }
+
+    pub fn ended_emitting(&mut self, effect: HandlerId) {
+        self.of(effect).emitting -= 1;
     }
 
     /// The first calls may be ones that never get an answer, and the rest must not wait for them for ever.

@@ -29,4 +29,11 @@ A replay compares only the kind of an answer. A different value is harmless, sin
 In the simulator, a question with one step takes less than one and a half times as long as a signal, which is one flush.
 On real nodes, with the host at a load of 75 to 185 on 32 cores, 5,000 a second had a p50 of 26 to 34 ms and a p99 of 57 to 121 ms. The goal is a p99 of 15 ms.
 
+On a quiet host the p50 was then 14.6 ms and the p99 20. We guessed at a second flush. It was the [aim](bugs/refused-order-acts.md): the client fetched one, the ingress fetched it again to compare, and then looked for a hang-up, with a PING and a timer.
+Each answer with an aim also waited up to a millisecond to share a wake-up.
+
+The look shows that a try was still open after its aim was made. An aim that the client has sent shows the same, so a question now goes to its home with that aim at once, and answers with aims are not held.
+In three runs on another quiet host, with no link-time optimisation, the p50 was 11.5 to 11.8 ms and the p99 14.9 to 15.6. The two changes were not timed apart.
+Signals and cancellations keep the look, since the manual promises that they do not act after their client has hung up. A client could also keep a run's aim from one question to the next, which would save its first round trip. That was not built.
+
 Each of the three deliberate bugs is caught by a scripted story, and by the sweep of generated workflows within 46 seeds.

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{
     Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, ThreadId,
     Unavailable,
+    application::question_in_signal,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -121,6 +122,11 @@ impl Handle {
     /// It is aimed here, in the future that is dropped when its client hangs up. Without an aim it can never act.
     async fn give_order(&self, mut order: Request) -> Response {
         let began = Instant::now();
+        // A look for a hang-up shows that the client still waited after the aim was made. So does an aim that the client has
+        // sent itself, and a question is thus spared the look and a trip to its home.
+        if let Some(aim) = requester::clients_aim().filter(|_| is_question(&order)) {
+            order = order.aimed(aim);
+        }
         for _ in 0..=MOST_AIMS {
             let (aim, since_refusal) = match self.pass_on(order.clone()).await {
                 Response::TakeAim(aim) => (aim, None),
@@ -290,6 +296,11 @@ impl Handle {
     }
 }
 
+fn is_question(order: &Request) -> bool {
+    let Request::Shard(_, request) = order else { return false };
+    matches!(request.run_order(), Some(RunOrder::Signal { name, .. }) if question_in_signal(name).is_some())
+}
+
 fn told_to_the_route(refusal: Response) -> Response {
     requester::note_refusal();
     refusal
@@ -297,7 +308,7 @@ fn told_to_the_route(refusal: Response) -> Response {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{ServicePlan, Until, Workflow};
+    use tidewater_protocol::{Question, ServicePlan, Until, Workflow};
 
     use super::*;
     use crate::runtime::{async_side::start_thread, mailbox::Mail};
@@ -341,6 +352,21 @@ mod tests {
         assert!(tokio::time::timeout(patience, cancel()).await.is_err());
         next_request(&handle).await.1.send(Response::TakeAim(aim));
         assert!(tokio::time::timeout(patience, next_request(&handle)).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_goes_to_its_home_with_its_clients_aim_and_never_with_another() {
+        let handle = ingress();
+        handle.0.mailboxes.open_for(Some(1));
+        let [sent, newer] = [0, 1].map(|byte| tidewater_protocol::codec::decode(&[byte; 32]).unwrap());
+        let question = BUY.ask(&handle.shape().layout, "id", &Question::<(), ()>::new("when"), "1", &());
+        let asking = requester::with_clients_aim("000000".into(), handle.request(question));
+        let home = async {
+            let (ShardRequest::Order { aim, .. }, reply) = next_request(&handle).await else { unreachable!() };
+            assert_eq!(aim, Some(sent));
+            reply.send(Response::TakeAim(newer));
+        };
+        assert_eq!(tokio::join!(asking, home).0, (Response::TakeAim(newer), Some("010101".into())));
     }
 
     #[test]

@@ -27,6 +27,15 @@ pub async fn with_clients_aim<Route: Future>(sent: String, route: Route) -> (Rou
     AIMS.scope(Aims { sent, needed: RefCell::default() }, running).await
 }
 
+/// The aim that the route's client has sent, if that is one.
+pub fn clients_aim() -> Option<Aim> {
+    let decode = |Aims { sent, .. }: &Aims| {
+        let bytes = (0..sent.len()).step_by(2).map(|at| u8::from_str_radix(sent.get(at..at + 2)?, 16).ok());
+        codec::decode(&bytes.collect::<Option<Vec<u8>>>()?).ok()
+    };
+    AIMS.try_with(decode).ok()?
+}
+
 /// Says no if the client must send this aim itself, and has not.
 pub fn may_use(aim: Aim) -> bool {
     may_use_encoded(|| codec::encode(&aim))

@@ -139,6 +139,10 @@ impl Jobs {
     pub fn respond(&mut self, reply: Reply, response: Response) {
         // An application may ask from a thread of its own, or from another node's in the same process.
         let thread = reply.thread % self.batches.len();
+        // An aim is no answer yet: its order waits for it, and then has a flush ahead.
+        if matches!(response, Response::TakeAim(_) | Response::TakeAimAfterRefusal { .. }) {
+            self.wakes.note_urgent_job();
+        }
         let answer = match self.side.answers.take_answer(&response, reply.token) {
             Some(load) => (response, load),
             None => (Response::Unavailable(Unavailable::Overloaded), Load::default()),

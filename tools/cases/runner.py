@@ -87,6 +87,8 @@ def build(folders: set[str]) -> None:
     if "TIDEWATER_OLD_BIN" not in os.environ:
         os.environ["TIDEWATER_OLD_BIN"] = f"{release('6f4629af')}/bin"
     os.environ["TIDEWATER_RELEASE"] = release("6fd6bd7e")
+    # Some cases have that release's SDKs write a journal, or read one, on today's nodes.
+    os.environ["TIDEWATER_TEST_OLD_WORKERS"] = "1"
     os.environ["CARGO_TARGET_DIR"] = str(target / "cases")
     (target / "cases").mkdir(parents=True, exist_ok=True)
     for folder, module, function in BUILDERS:

@@ -2,9 +2,11 @@
 
 import subprocess
 import time
+from typing import Any
 
 import pytest
 from harness.load import Load
+from harness.programs import COMMANDS
 from harness.waiting import eventually
 
 import in_flight
@@ -62,6 +64,17 @@ def test_a_node_that_was_not_upgraded_is_refused_with_the_reason_and_catches_up_
     cluster.replace(forgotten, site.program("current"))
     cluster.wait_until_healthy()
     in_flight.finish(runs)
+
+
+@pytest.mark.parametrize("language", ["python", "typescript", "rust"])
+def test_a_worker_that_was_not_upgraded_is_told_so_and_ends(site: Any) -> None:
+    site.stop()
+    site.install("current")
+    site.start()
+    worker = [*COMMANDS[f"released {site.language}"], "worker", "--longest-block", "15", "store"]
+    ended = subprocess.run(worker, env=site.app.environment, capture_output=True, text=True, timeout=60)
+    assert ended.returncode == 1
+    assert "give the worker the SDK of the node's release" in ended.stderr
 
 
 @pytest.mark.parametrize("language", ["linked"])

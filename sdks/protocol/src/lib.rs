@@ -35,12 +35,14 @@ pub use steps::{Amount, Found, Hints, LineStep, Question, Use};
 pub use value::{Text, Value};
 pub use workflows::{Activation, Command, CommandResult, Flags, Hop, Retry};
 
-/// The version of the protocol that every node and worker speaks.
+/// The first version of the protocol.
 pub const VERSION: u32 = 1;
 /// It adds `pause`, `paused` and `resume`.
 pub const VERSION_WITH_PAUSES: u32 = 2;
+/// It adds questions, streams, and calls that are overdue or interrupted. A node takes no worker that lacks it.
+pub const REQUIRED_VERSION: u32 = 3;
 /// All that this crate speaks, oldest first.
-pub const VERSIONS: [u32; 2] = [VERSION, VERSION_WITH_PAUSES];
+pub const VERSIONS: [u32; 3] = [VERSION, VERSION_WITH_PAUSES, REQUIRED_VERSION];
 
 /// What a worker offers in its TLS handshake, so that a node can tell it from another node.
 pub const ALPN: &[u8] = b"tidewater-worker";

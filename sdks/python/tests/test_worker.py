@@ -21,7 +21,7 @@ async def test_hello_names_the_worker_alike_on_each_connection():
     async with node() as stand_in, running(shop, cluster=stand_in.cluster(), machine="m1", window=8, build="v2"):
         link = await stand_in.endpoint()
         assert link.hello == {
-            "versions": [1, 2],
+            "versions": [1, 2, 3],
             "token": "the-token",
             "sdk": "python/0.2.0",
             "worker": stand_in.links[0].hello["worker"],

@@ -13,7 +13,7 @@ import { hasReplays } from "./slices.js";
 import type { WireHints } from "./state.js";
 import { Line, type WireStep } from "./steps.js";
 
-const VERSIONS = [1, 2];
+const VERSIONS = [1, 2, 3];
 const SILENT_SECONDS = 10;
 
 /** What a connection asks of its worker, and tells it. */

@@ -20,6 +20,20 @@ function isOpen(value: unknown): value is object {
   );
 }
 
+/** Deep equality does not see private fields, so an instance that has any must also show the same JSON and text. */
+function isEqual(one: unknown, other: unknown): boolean {
+  const shown = (value: unknown): string | undefined => {
+    try {
+      return JSON.stringify(value, (_, part: unknown) =>
+        typeof part === "bigint" || (typeof part === "object" && !isOpen(part)) ? String(part) : part,
+      );
+    } catch {
+      return undefined;
+    }
+  };
+  return isDeepStrictEqual(one, other) && shown(one) === shown(other);
+}
+
 export function copyIfOpen(value: unknown): object | undefined {
   if (isPlain(value)) return shallowCopy(value);
   if (!isOpen(value)) return undefined;
@@ -34,7 +48,7 @@ export function copyIfOpen(value: unknown): object | undefined {
  * Gives nothing if some difference cannot be kept, or is in an object that is met twice. Half an instance would be wrong.
  */
 export function keptDifferences(one: unknown, other: unknown, seen = new Set<unknown>()): Path[] | undefined {
-  if (isDeepStrictEqual(one, other)) return [];
+  if (isEqual(one, other)) return [];
   if (canBeKept(one)) return [[]];
   if (!isOpen(one) || !isOpen(other) || seen.has(one)) return undefined;
   const outline = (it: object): unknown[] => [Reflect.getPrototypeOf(it), ...Object.keys(it)];
@@ -52,7 +66,8 @@ export function keptDifferences(one: unknown, other: unknown, seen = new Set<unk
 
 /** Whether two readings are equal but for their functions, since no two closures are. */
 export function isAlike(one: unknown, other: unknown, seen = new Set<unknown>()): boolean {
-  if (isDeepStrictEqual(one, other) || (typeof one === "function" && typeof other === "function")) return true;
+  if (isDeepStrictEqual(one, other)) return isEqual(one, other);
+  if (typeof one === "function" && typeof other === "function") return true;
   const hasOnlyFields = (it: unknown): it is object =>
     Array.isArray(it) || Object.prototype.toString.call(it) === "[object Object]";
   if (!hasOnlyFields(one) || !hasOnlyFields(other) || !isDeepStrictEqual(Object.keys(one), Object.keys(other)))

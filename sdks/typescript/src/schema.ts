@@ -194,13 +194,16 @@ export function stabilized(schema: Schema<unknown> | undefined, value: Json, rea
   return kept.length ? fill(kept)[0] : value;
 }
 
-/** The filled-in parts of a reading that would differ the next time, and that a journal can keep. */
+/** The filled-in parts of a reading that would differ the next time. Refuses the value if no journal can keep one. */
 export function keptChanges(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
   const second = schema ? secondReading(schema, value, reading) : reading;
-  if (second === reading) return [];
-  return gapsIn(value, reading).flatMap((gap) =>
-    (keptDifferences(partAt(reading, gap), partAt(second, gap)) ?? []).map((path) => [...gap, ...path]),
-  );
+  if (!schema || second === reading) return [];
+  return gapsIn(value, reading).flatMap((gap) => {
+    const [one, other] = [partAt(reading, gap), partAt(second, gap)];
+    const kept = keptDifferences(one, other);
+    if (!kept && !isAlike(one, other)) refuseDefaults(schema, value, [gap]);
+    return (kept ?? []).map((path) => [...gap, ...path]);
+  });
 }
 
 /**
@@ -217,9 +220,14 @@ export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fill
     const part = partAt(first, path);
     return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
   });
-  // If it makes no difference what is sent there, those parts are no defaults, but the work of a transform.
-  if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]) as Json)) return first;
-  throw located(new LossyValue("it is missing, and its default would differ at each reading"), names[0] ?? []);
+  refuseDefaults(schema, value, names);
+  return first;
+}
+
+/** If it makes no difference what is sent in these gaps, they are no defaults, but the work of a transform. */
+function refuseDefaults(schema: Schema<unknown>, value: Json, gaps: Path[]): void {
+  if (readAlikeAtOnce(schema, value, withParts(value, gaps, () => [[true]]) as Json)) return;
+  throw located(new LossyValue("it is missing, and its default would differ at each reading"), gaps[0] ?? []);
 }
 
 function readAlikeAtOnce(schema: Schema<unknown>, one: Json, other: Json): boolean {

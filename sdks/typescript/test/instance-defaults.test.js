@@ -38,24 +38,48 @@ class Hidden {
   }
 }
 
-/** Gives what a workflow returns when it runs, and when it is replayed. */
+class Sealed {
+  #number;
+  constructor(number) {
+    this.#number = number;
+  }
+  toString() {
+    return `${this.#number}`;
+  }
+  show() {
+    return this.#number;
+  }
+}
+
+class Link extends URL {
+  constructor(number) {
+    super(`https://shop.example/${number}`);
+  }
+  show() {
+    return this.href;
+  }
+}
+
+/** Gives what a workflow returns when it runs, and when it is replayed. Or else why it has paused. */
 async function shown(t, id) {
   const it = service("s");
   it.workflow("w", { input: z.object({ id }) }, async (_, value) => value.id.show());
   const [link, idle] = [await connected(t, it), [1000, false, []]];
   const start = (patches, ...activations) => ["start", "s/w", "w", "0".repeat(32), {}, patches, activations];
-  const [, [live]] = await link.ask(1, start([], idle));
+  const [kind, decisions] = await link.ask(1, start([], idle));
+  if (kind === "unfit") return decisions;
+  const [live] = decisions;
   const patches = live.filter(([kind]) => kind === "patch").map(([, name]) => name);
   const [, [replayed]] = await link.ask(2, start(patches, idle, idle));
   assert.equal(live.at(-1)[0], "return");
   return [live.at(-1), replayed.at(-1)];
 }
 
-const waysToMake = (Kind) => [
-  z.instanceof(Kind).default(() => new Kind(tickets++)),
+const waysToMake = (Kind, next = () => tickets++) => [
+  z.instanceof(Kind).default(() => new Kind(next())),
   z
     .number()
-    .default(() => tickets++)
+    .default(next)
     .transform((number) => new Kind(number)),
 ];
 
@@ -65,6 +89,15 @@ for (const Kind of [Id, Wrapped]) {
   });
 }
 
-test("a replay does not break a default that has private fields", LIMIT, async (t) => {
-  for (const id of waysToMake(Hidden)) assert.deepEqual((await shown(t, id))[1], ["return", true]);
-});
+for (const Kind of [Hidden, Sealed, Link]) {
+  test(`no run reads a changing ${Kind.name} that its replay would not read too`, LIMIT, async (t) => {
+    const [instance, transformed] = waysToMake(Kind);
+    assert.match(await shown(t, instance), /id.*its default would differ at each reading/);
+    assert.match(await shown(t, transformed), /id.*its default would differ at each reading/);
+  });
+
+  test(`a constant default may be an instance of ${Kind.name}`, LIMIT, async (t) => {
+    const returned = ["return", new Kind(7).show()];
+    for (const id of waysToMake(Kind, () => 7)) assert.deepEqual(await shown(t, id), [returned, returned]);
+  });
+}

@@ -26,7 +26,7 @@ test("hello names the worker alike on each connection", LIMIT, async (t) => {
   running(t, shop, { cluster: standIn.cluster, machine: "m1", window: 8, build: "v2" });
   const link = await standIn.endpoint();
   assert.deepEqual(link.hello, {
-    versions: [1, 2],
+    versions: [1, 2, 3],
     token: "the-token",
     sdk: "typescript/0.2.0",
     worker: standIn.links[0].hello.worker,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tidewater_protocol::{
-    frames::{self, Endpoint, Frame, HEAD, LARGEST_FRAME, Manifest, ToNode, ToWorker, Welcome},
+    frames::{self, Endpoint, Frame, HEAD, LARGEST_FRAME, Manifest, REQUIRED_VERSION, ToNode, ToWorker, Welcome},
     repair::{Build, WorkerTrial},
 };
 
@@ -139,7 +139,7 @@ fn greet(stream: TcpStream, address: &str, token: &str, ready: &mpsc::Sender<(Li
     let mut link = Link { writer: Arc::new(Mutex::new(stream.try_clone()?)), reader: stream };
     let soon = || Instant::now() + CONNECTS_WITHIN;
     let ToNode::Hello { hello } = decode(&link.receive(soon())?.1)? else { return Ok(()) };
-    let Some(version) = hello.common_version().filter(|_| hello.token == token) else {
+    let Some(version) = hello.common_version().filter(|&it| it >= REQUIRED_VERSION && hello.token == token) else {
         let why = "`check` needs its own token, and a worker with this release's SDK".into();
         return link.say(0, &ToWorker::Refused { why, is_final: true });
     };

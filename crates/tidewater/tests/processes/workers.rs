@@ -200,14 +200,14 @@ impl Stranger {
     fn greet(address: SocketAddr, token: &str, endpoint: Option<&str>) -> Stranger {
         let mut stream = TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        let hello = json!(["hello", {"versions": [1], "token": token, "sdk": "test", "worker": "w", "machine": null,
+        let hello = json!(["hello", {"versions": [3], "token": token, "sdk": "test", "worker": "w", "machine": null,
             "endpoint": endpoint, "window": {"requests": 1, "bytes": 1}}]);
         stream.write_all(&frame(0, &hello.to_string())).unwrap();
         Stranger(stream)
     }
 
     fn offer(mut self, service: &str) -> Stranger {
-        assert_eq!(self.next(), json!(["welcome", {"version": 1}]));
+        assert_eq!(self.next(), json!(["welcome", {"version": 3}]));
         let handler = json!({"input": {}, "output": {}, "query": false, "reads_outside": false, "time_limit_ms": null});
         let code = json!({"shards": 1, "handlers": {"note": handler}, "effects": {}, "workflows": {}});
         let manifest = json!(["manifest", {"build": "test", "services": {service: code}}]);

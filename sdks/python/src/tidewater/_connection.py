@@ -17,7 +17,7 @@ from ._steps import Line
 if TYPE_CHECKING:
     from ._worker import Worker
 
-VERSIONS = [1, 2]
+VERSIONS = [1, 2, 3]
 _SILENT_SECONDS = 10
 
 
@@ -97,7 +97,7 @@ class Connection(Frames):
                 line = Line(self, key, hints, admitted)
                 self.open.update(dict.fromkeys([step[0] for step in admitted], line))
                 line.begin()
-            case ["welcome", {"version": 1 | 2}] if not self.is_welcome:
+            case ["welcome", {"version": 1 | 2 | 3}] if not self.is_welcome:
                 self.is_welcome = True
                 self.send(0, ("manifest", self.worker._manifest))
                 if self.worker._is_stopping:

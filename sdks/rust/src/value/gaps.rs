@@ -30,7 +30,7 @@ pub(super) fn fill(stored: &str, filled: &str) -> String {
 }
 
 /// Stands for a part that has gained nothing.
-const NOTHING: &str = "0";
+pub(super) const NOTHING: &str = "0";
 
 /// The least of `filled` for which [`fill`] gives the same.
 pub(super) fn between(stored: &str, filled: &str) -> String {

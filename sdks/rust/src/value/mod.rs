@@ -7,6 +7,7 @@
 mod bounded;
 mod buffered_sets;
 mod canonical;
+mod changing_defaults;
 mod compare;
 mod dropped;
 mod error;
@@ -130,7 +131,7 @@ pub(crate) fn decode_exact<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Er
     }
 }
 
-/// [`decode_stored`], which also refuses a row that lacks a field whose default differs at each reading.
+/// [`decode_stored`], which also refuses a row that lacks a field whose default is not constant.
 #[inline]
 pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     plain_value::read(bytes).map_or_else(|| decode_checked_row(bytes), Ok)
@@ -142,12 +143,8 @@ fn decode_checked_row<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     if is_verbatim {
         return Ok(value);
     }
-    let changing_fields = |value: &T| {
-        let written = (!reads_as(bytes, value).ok()?).then(|| encode(value).ok())??;
-        Some(gaps::between(str::from_utf8(bytes).ok()?, str::from_utf8(&written).ok()?))
-    };
     let value = Guarded::new(value);
-    if let Some(filled) = value.with(changing_fields).unwrap_or_else(door::pass_on) {
+    if let Some(filled) = value.with(|value| changing_defaults::in_row(bytes, value)).unwrap_or_else(door::pass_on) {
         let why = format!("a field of {filled:.200} is missing, and its default would differ at each reading");
         return Err(Error::of_loss(std::any::type_name::<T>(), &why));
     }

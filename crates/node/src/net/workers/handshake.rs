@@ -5,7 +5,7 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tidewater_protocol::{
     NodeId, ThreadId, WorkerInfo,
-    frames::{Frame, HEAD, Hello, LARGEST_HELLO, LARGEST_MANIFEST, ToNode, ToWorker, VERSIONS, Welcome},
+    frames::{Frame, HEAD, Hello, LARGEST_HELLO, LARGEST_MANIFEST, REQUIRED_VERSION, ToNode, ToWorker, Welcome},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -36,6 +36,12 @@ const MANIFEST_TIME: Duration = Duration::from_secs(8);
 const LINGER: Duration = Duration::from_millis(500);
 /// Of a worker's id, SDK and build, which every connection and report keeps.
 const LONGEST_LABEL: usize = 128;
+
+/// Lets the tests write journals with the SDKs of earlier releases. Never turn it on for real work: such a worker lacks
+/// the safe defaults, and closes its connection at a message that it does not know (`journal/one-stop.md`).
+fn takes_old_workers() -> bool {
+    std::env::var_os("TIDEWATER_TEST_OLD_WORKERS").is_some()
+}
 
 /// What the handshake needs of its node.
 pub struct WorkerPort {
@@ -109,8 +115,12 @@ impl WorkerPort {
         if self.tls.is_some() && conversation.pipe.session.is_none() {
             return Err(Refusal::finally("this cluster uses TLS; give the worker the cluster's `authority`"));
         }
-        if hello.common_version().is_none() {
-            return Err(Refusal::finally(format!("this node speaks only versions {VERSIONS:?}; use an SDK that does")));
+        if !hello.common_version().is_some_and(|it| it >= REQUIRED_VERSION || takes_old_workers()) {
+            return Err(Refusal::finally(format!(
+                "this node needs version {REQUIRED_VERSION} of the worker protocol; give the worker the SDK of the \
+                 node's release, {}",
+                env!("CARGO_PKG_VERSION")
+            )));
         }
         let wrong = || Refusal::finally("the token is not a worker token of this cluster; `worker-token` makes one");
         let grant = self.key.check(&hello.token).ok_or_else(wrong)?;

@@ -34,18 +34,25 @@ fn a_constant_default_is_filled_in() {
 }
 
 #[test]
-#[should_panic(expected = "the row has changed")] // Known issue: journal/bugs/default-is-made-anew.md
 fn a_default_that_changes_only_between_steps_is_noticed() {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
     #[derive(PartialEq, Serialize, Deserialize)]
     struct Visit {
         #[serde(default = "now")]
         at: u64,
+        #[serde(default)]
+        guests: u32,
     }
     fn now() -> u64 {
         SECONDS.load(Ordering::Relaxed)
     }
-    let first = decode_row::<Visit>(b"{}").ok();
+    for row in ["{}", r#"{"guests":2}"#, "{}"] {
+        assert_eq!(decode_row::<Visit>(row.as_bytes()).unwrap().at, 0);
+    }
     SECONDS.fetch_add(1, Ordering::Relaxed);
-    assert!(decode_row::<Visit>(b"{}").ok() == first, "the row has changed");
+    for row in ["{}", r#"{"guests":2}"#, "{}"] {
+        let error = decode_row::<Visit>(row.as_bytes()).err().expect("the row has changed");
+        assert!(error.is_loss() && error.to_string().contains(r#""at""#), "{error}");
+    }
+    assert_eq!(decode_row::<Visit>(br#"{"guests": 2, "at": 7}"#).unwrap().at, 7);
 }

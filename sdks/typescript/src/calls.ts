@@ -3,7 +3,18 @@
 import { AsyncResource } from "node:async_hooks";
 
 import type { Connection } from "./connection.js";
-import { Abandoned, asFailure, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
+import {
+  Abandoned,
+  asFailure,
+  defect,
+  Failure,
+  type Logger,
+  messageOf,
+  OutcomeUnknown,
+  report,
+  shorten,
+  toWire,
+} from "./failure.js";
 import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
 import { LossyValue, readStable, write } from "./schema.js";
@@ -28,7 +39,7 @@ const MOST_QUEUED_AT_A_STANDSTILL = 4;
 const ABORT_MS = 100;
 
 /** An object literal's getters would be allocated as old, and keep each call alive until a full collection. */
-class Details implements Call {
+export class Details implements Call {
   readonly idempotencyKey: string | undefined;
   readonly afterRestore: boolean | undefined;
   readonly #key: string | null;
@@ -42,6 +53,9 @@ class Details implements Call {
     readonly queued: Call["queued"],
     readonly emit: Call["emit"],
     readonly heartbeat: Call["heartbeat"],
+    /** The input, as the node has it. */
+    readonly sent: Json,
+    readonly logger: Logger,
   ) {
     this.idempotencyKey = typeof detail === "string" ? detail : undefined;
     this.afterRestore = typeof detail === "boolean" ? detail : undefined;
@@ -103,7 +117,8 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     const message = emitMessage(stream, value);
     if (calls.has(giveUp)) connection.send(id, message);
   };
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit, heartbeat);
+  const queued: Call["queued"] = (wait) => countWhile(wait, queuedCalls, name);
+  const call = new Details(key, detail, aborter, queued, emit, heartbeat, sent, logger);
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);
@@ -164,6 +179,7 @@ async function replyOf(definition: Definition, code: () => unknown, logger: Logg
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
+    if (error instanceof OutcomeUnknown) return ["unclear", report(logger, name, error.cause)];
     if (definition.isPlain) return ["failed", [], toWire(asFailure(logger, name, error))];
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }

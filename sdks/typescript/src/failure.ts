@@ -81,6 +81,13 @@ export class Abandoned extends Error {
   override name = "Abandoned";
 }
 
+/** @internal Has a plain step called again under its key, where any other exception would be a failure. */
+export class OutcomeUnknown extends Error {
+  constructor(cause: unknown) {
+    super("the outcome is unknown", { cause });
+  }
+}
+
 export function shorten(reason: string): string {
   return reason.slice(0, 4096).toWellFormed();
 }

@@ -17,7 +17,7 @@ import type { Task } from "./task.js";
 export const ENDLESS: Retry = { attempts: Infinity, firstPauseMs: 1000, longestPauseMs: 60_000 };
 
 /** Has the node take the arguments for what an undo acts on. */
-const BY_ARGUMENTS = "tidewater.arguments:";
+export const BY_ARGUMENTS = "tidewater.arguments:";
 
 /** How a plain step is called. */
 export interface FunctionOptions<Arguments extends unknown[], Out> {
@@ -58,6 +58,10 @@ export function currentCall(): PlainCall {
   const call = calls.getStore();
   if (!call) throw new Error("no plain step is being run here for a workflow");
   return call;
+}
+
+export function isInStep(): boolean {
+  return calls.getStore() !== undefined;
 }
 
 /** Makes one attempt with this function, which is the step's own or a mock. */

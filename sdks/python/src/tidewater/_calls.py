@@ -27,13 +27,13 @@ _LOOK_AGAIN_SECONDS = 0.1
 
 
 def attempt(connection: Connection, id: int, message: Json) -> None:
-    verb, name, key, input, time_limit_ms, detail = message
+    verb, name, key, sent, time_limit_ms, detail = message
     definition = connection.worker._definitions.get(name)
     kind = "idempotent" if verb == "call" and detail is not None else "at-most-once"
     if not definition or definition.settings.get("kind") != kind:
         return connection.finish(id, ("unfit", f"this worker has no {kind} effect `{name}`"))
     try:
-        input = read_stable(definition.declared._input, input, fills_times=verb == "call")
+        input = read_stable(definition.declared._input, sent, fills_times=verb == "call")
     except BadValue as error:
         reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
         return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))
@@ -49,7 +49,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     signs = Signs()
     made = _Attempt(connection, id, name, time_limit_ms, signs, is_awaited=is_awaited)
     idempotency_key, after_restore = (detail, False) if verb == "call" else (None, detail)
-    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit, _signs=signs)
+    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit, _signs=signs, _sent=sent)
     made.begin(definition, code, (input, call)[: code.arity])
     return None
 

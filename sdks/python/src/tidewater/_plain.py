@@ -36,9 +36,9 @@ Out = TypeVar("Out")
 
 ENDLESS = Retry(attempts=None, first_pause=1, longest_pause=60)
 
-_BY_ARGUMENTS = "tidewater.arguments:"
+BY_ARGUMENTS = "tidewater.arguments:"
 """Has the node take the arguments for what an undo acts on."""
-_CALL: contextvars.ContextVar[Call] = contextvars.ContextVar("the plain step's call")
+CALL: contextvars.ContextVar[Call] = contextvars.ContextVar("the plain step's call")
 _INSTEAD = {
     "Call": "Use `current_call()` in its body",
     "Flow": "Code that uses a flow is a workflow, or a function that one calls",
@@ -66,7 +66,7 @@ class PlainCall(Protocol):
 
 def current_call() -> PlainCall:
     """The attempt that this plain step's function is making. Raises `LookupError` anywhere else."""
-    if call := _CALL.get(None):
+    if call := CALL.get(None):
         return cast(PlainCall, call)
     raise LookupError("no plain step is being run here for a workflow")
 
@@ -123,7 +123,7 @@ class PlainStep(Generic[P, Out]):
         step, run = self._step, flow._run
         input = _written(step._input, step.arguments.pack(positional, named), step.name)
         note_made(run, caller)
-        key = _BY_ARGUMENTS + flow.id if self._undo else flow.id
+        key = BY_ARGUMENTS + flow.id if self._undo else flow.id
         steps, built_at = ((step.name, key, self._undo),), flow._shared.compensations
         return Chain(flow, input, self._retry, built_at, steps, step, None, run.unsent.add(step.name))
 
@@ -147,7 +147,7 @@ class PlainStep(Generic[P, Out]):
         name, unpack, is_async = self.name, self._step.arguments.unpack, inspect.iscoroutinefunction(function)
 
         async def attempt(values: tuple[object, ...], call: Call) -> object:
-            _CALL.set(call)
+            CALL.set(call)
             positional, named = unpack(values)
             try:
                 if is_async:
@@ -157,12 +157,12 @@ class PlainStep(Generic[P, Out]):
             except Failure:
                 raise
             except Exception as error:
-                raise _as_failure(name, error) from error
+                raise as_failure(name, error) from error
 
         return Code(attempt, 2)
 
 
-def _as_failure(name: str, error: Exception) -> Failure:
+def as_failure(name: str, error: Exception) -> Failure:
     if failure := failure_in(error):
         return failure
     failure = Failure(report(name, error), retryable=True)
@@ -196,14 +196,21 @@ class StepDecorator(Protocol):
     def __call__(self, function: Callable[P, Out], /) -> PlainStep[P, Out]: ...
 
 
-def define(service: Service, step: PlainStep[Any, Any], time_limit: Span | None, limit: Limit | None) -> None:
+def define(
+    service: Service,
+    step: PlainStep[Any, Any],
+    time_limit: Span | None,
+    limit: Limit | None,
+    *,
+    may_repeat_after_restore: bool = True,
+) -> None:
     attempts = step._retry["attempts"]
     settings: dict[str, Json] = {
         "kind": "idempotent",
         # Without a time limit only a crash leaves an attempt unanswered, and that is not the function's failure.
         "attempts": attempts if time_limit is not None and attempts != ENDLESS._to_wire()["attempts"] else None,
         "deadline_ms": None,
-        "may_repeat_after_restore": True,
+        "may_repeat_after_restore": may_repeat_after_restore,
         "interruptible": True,
         "records": False,
         "small_results": False,

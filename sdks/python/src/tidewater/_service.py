@@ -215,6 +215,8 @@ class Call:
     _queue: list[None] = field(default_factory=list, repr=False, compare=False)
     """It has an item for each of the effect's calls that is in `queued`."""
     _signs: Signs = field(default_factory=Signs, repr=False, compare=False)
+    _sent: Json = field(default=None, repr=False, compare=False)
+    """The input, as the node has it."""
 
     @property
     def is_cancelled(self) -> bool:

@@ -158,16 +158,16 @@ impl Application {
 
 impl Leg {
     /// The rules for losers take a key for what an undo acts on, and a plain step's undo acts on its arguments. So their digest
-    /// becomes its key. An SDK cannot send that key, since a new build may write the same arguments otherwise.
+    /// ends its key. An SDK cannot send that key, since a new build may write the same arguments otherwise.
     #[inline]
     pub(super) fn key_by_arguments(&mut self, input: &Outcome) {
         if let ([(_, undo)], [_], Ok(input)) = (&mut self.undos[..], &self.route.hops[..], input)
             && undo.key().starts_with(BY_ARGUMENTS.as_bytes())
         {
-            let key = format!("{BY_ARGUMENTS}{:016x}", value::untyped_digest(input));
-            undo.set_key(key.as_bytes());
+            let key = [undo.key(), format!(":{:016x}", value::untyped_digest(input)).as_bytes()].concat();
+            undo.set_key(&key);
             self.route.keys = Default::default();
-            self.route.keys.push(key.as_bytes());
+            self.route.keys.push(&key);
         }
     }
 }

@@ -61,6 +61,12 @@ impl Line {
                 .into()),
             Line { effect: None, .. } | Line { input: None, .. } => Err("needs both `effect` and `input`".into()),
             Line { key: Some(key), .. } if key.is_empty() => Err("has an empty `key`".into()),
+            // A plain step with no arguments. Such an identity fits no other input, and rules none out.
+            Line { input: Some(ref input), identity: Some(ref identity), key: Some(_), .. }
+                if input.get() == "null" && identity.get() == "null" =>
+            {
+                Ok(line)
+            }
             _ => {
                 let fields = [("input", &line.input), ("identity", &line.identity)];
                 for (name, json) in fields.into_iter().filter_map(|(name, json)| Some((name, json.as_ref()?))) {

@@ -32,6 +32,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [log-once-protocol](log-once-protocol.md) | Logging a chain once in the real protocol: the choices, what it gains, and what a failover then costs |
 | [log-once-simulated](log-once-simulated.md) | How the simulator judges and harms a cluster that logs once, and what it found |
 | [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
+| [who-meets-what](who-meets-what.md) | What it takes to meet each open loss and wrong answer, and which an ordinary user can |
+| [postgres-steps](postgres-steps.md) | Transactions that take effect once, and why they do not overlap the barrier |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
 | [questions](questions.md) | How a client asks a run, and where the answer is kept |
 | [streams](streams.md) | Where a stream's items are kept, and how they reach readers |

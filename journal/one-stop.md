@@ -12,6 +12,9 @@ and needs no `finish-upgrade`. `RuntimeVersion` stays, with its test against a m
 | Refuse a layout of version 22, as one that skips a release | Every release's data must open in every later one. |
 | Refuse older workers too, at once | Their protocol has not changed yet. Some 25 cases run `6fd6bd7e`'s SDKs against this node, to write old journals, and must first begin on an old node. Both belong to version 3 of that protocol. |
 
+That version came later. Until then the worker protocol had gained messages under the number 2, and a worker of `499d1cdc` was let in. A node now refuses one that lacks version 3, and says which SDK it needs (`tools/upgrade`).
+Those 25 cases were not rewritten: their runner sets `TIDEWATER_TEST_OLD_WORKERS`, which lets such a worker in.
+
 **What went:** the gates, the expulsion of decommissioned machines that run an old build, the search for their forked layouts, two doubled frames, and relays without a signature.
 **What stays:** the patches in a run's journal that say which rules it has met, since those are stored data.
 

@@ -27,11 +27,13 @@ const pay = ledger.workflow("pay", { expose: true }, async (flow, payee) => {
   return `ada has ${left}, and ${payee} has ${await deposit(payee, 100)}`;
 });
 
-const cluster = await TemporaryCluster.start(ledger, { flushMs: 8 });
+const cluster = await TemporaryCluster.start(ledger, { flushMs: 8, server: "tidewater" });
 try {
   const payBob = () => cluster.client.run(pay, "bob");
   console.log("The worker dies just after a commit:", await cluster.crashAfter(withdraw, payBob, { of: "worker" }));
-  await cluster.client.run(pay, "eve").catch((failed) => console.log("A payment fails, and is undone:", failed.message));
+  await cluster.client
+    .run(pay, "eve")
+    .catch((failed) => console.log("A payment fails, and is undone:", failed.message));
   console.log("Every node dies just after a commit:", await cluster.crashAfter(deposit, payBob, { of: "nodes" }));
 } finally {
   await cluster.close();

@@ -5,6 +5,7 @@ import process from "node:process";
 
 import { Failure, serve, service, signal } from "../typescript/dist/index.js";
 import { postgres } from "../typescript/dist/postgres.js";
+import { Simulation } from "../typescript/dist/testing.js";
 
 const [bank, database, go] = [service("bank", { shards: 1 }), postgres(process.env.DATABASE_URL), signal("go")];
 
@@ -41,14 +42,24 @@ const OPTIONS = {
 };
 const steps = new Map(Object.entries(OPTIONS).map(([name, it]) => [name, database.step(bank, name, it, execute)]));
 
-bank.workflow("script", { expose: true, signals: [go] }, async (flow, script) => {
+const script = bank.workflow("script", { expose: true, signals: [go] }, async (flow, lines) => {
   const results = [];
-  for (const [name, ...statements] of script) {
+  for (const [name, ...statements] of lines) {
     if (name === "wait") await flow.signal(go);
     else results.push(await (name === "tick" ? tick() : steps.get(name)(statements)));
   }
   return results;
 });
 
+/** Ticks as a function, in two simulations, and in one with a mock. */
+async function withoutACluster(server) {
+  await tick();
+  for (const mocks of [[], [], [[tick, () => null]]]) {
+    const simulation = await Simulation.start(bank, { mocks, server });
+    await simulation.run(script, [["tick"]], { id: "same" }).finally(() => simulation.close());
+  }
+}
+
 if (process.argv[2] === "forget") console.log(await database.forget(Number(process.argv[3]) * 86_400_000));
+else if (process.argv[2] === "test") await withoutACluster(process.argv[3]);
 else await serve([bank]);

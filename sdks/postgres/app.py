@@ -8,6 +8,7 @@ from typing import Any
 
 from tidewater import Failure, Flow, Retry, Service, Signal, serve
 from tidewater.postgres import Postgres, Transaction
+from tidewater.testing import Simulation
 
 bank, database, go = Service("bank", shards=1), Postgres(os.environ["DATABASE_URL"]), Signal("go")
 QUICKLY = Retry(attempts=None, first_pause=0.01, longest_pause=0.1)
@@ -66,8 +67,19 @@ async def script(flow: Flow, steps: list[list[str]]) -> list[Any]:
     return results
 
 
+def without_a_cluster(server: str) -> None:
+    """Ticks as a function, in two simulations, and in one with a mock."""
+    asyncio.run(tick())
+    mocks: Any
+    for mocks in {}, {}, {tick: lambda: None}:
+        with Simulation(bank, mocks=mocks, server=server) as simulation:
+            simulation.run(script, [["tick"]], id="same")
+
+
 if __name__ == "__main__":
     if sys.argv[1:2] == ["forget"]:
         print(asyncio.run(database.forget(timedelta(days=int(sys.argv[2])))))
+    elif sys.argv[1:2] == ["test"]:
+        without_a_cluster(sys.argv[2])
     else:
         serve(bank)

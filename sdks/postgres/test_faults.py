@@ -33,11 +33,11 @@ def harm(site: Site, victim: str, backend: int) -> None:
 def test_a_death_before_the_commit_has_the_step_run_again(own_site: Site, victim: str) -> None:
     site = own_site
     with site.holding_the_gate():
-        site.start("before", ["endless", enter("first"), GATE, enter("second")])
-        harm(site, victim, site.waiting_for("advisory")[0])
-    assert site.result("before") == site.entries("second")
-    [first] = site.entries("first")
-    assert first > 1
+        site.start("before", ["endless", enter("first"), GATE, enter("second"), "SELECT pg_backend_pid()"])
+        [backend] = site.waiting_for("advisory")
+        harm(site, victim, backend)
+    assert site.result("before") != [backend]
+    assert (len(site.entries("first")), len(site.entries("second"))) == (1, 1)
 
 
 @pytest.mark.parametrize("victim", ["worker", "nodes", "database", "connection"])

@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from harness.cluster import BIN
 from harness.waiting import eventually
 from tidewater import RunFailed
 
@@ -133,3 +134,9 @@ def test_only_old_records_are_forgotten(site: Site) -> None:
     assert site.database.rows("SELECT run FROM tidewater.steps WHERE run IN ('old', 'new')") == [("new",)]
     refused = subprocess.run([*site.command, "forget", "0"], env=site.environment, capture_output=True, timeout=60)
     assert b"a day at the very least" in refused.stderr
+
+
+def test_a_step_writes_as_a_function_and_in_each_simulation_unless_it_is_mocked(site: Site) -> None:
+    before = len(site.entries("tick"))
+    subprocess.run([*site.command, "test", str(BIN / "tidewater")], env=site.environment, check=True, timeout=120)
+    assert len(site.entries("tick")) == before + 3

@@ -15,6 +15,7 @@ import {
   shorten,
   toWire,
 } from "./failure.js";
+import type { Host } from "./host.js";
 import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
 import { LossyValue, readStable, write } from "./schema.js";
@@ -55,7 +56,7 @@ export class Details implements Call {
     readonly heartbeat: Call["heartbeat"],
     /** The input, as the node has it. */
     readonly sent: Json,
-    readonly logger: Logger,
+    readonly host: Host,
   ) {
     this.idempotencyKey = typeof detail === "string" ? detail : undefined;
     this.afterRestore = typeof detail === "boolean" ? detail : undefined;
@@ -118,7 +119,7 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     if (calls.has(giveUp)) connection.send(id, message);
   };
   const queued: Call["queued"] = (wait) => countWhile(wait, queuedCalls, name);
-  const call = new Details(key, detail, aborter, queued, emit, heartbeat, sent, logger);
+  const call = new Details(key, detail, aborter, queued, emit, heartbeat, sent, connection.host);
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);

@@ -48,6 +48,7 @@ export class Host {
     readonly logger: Logger,
     readonly cachedRuns: number,
     readonly polling: Polling | undefined,
+    readonly keyScope = "",
   ) {}
 
   keep(connection: Connection, id: number, run: Run): void {

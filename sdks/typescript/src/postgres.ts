@@ -56,7 +56,8 @@ export class Postgres {
         ? new pg.Pool({ connectionString: database, connectionTimeoutMillis: 30_000, allowExitOnIdle: true })
         : database;
     // A `pg.Client` can connect too, but all steps would share its one transaction.
-    if (!Reflect.has(Object(this.#pool), "idleCount")) throw new TypeError("give `postgres` a URL or a `pg.Pool`");
+    if (!Reflect.has(Object(this.#pool) as object, "idleCount"))
+      throw new TypeError("give `postgres` a URL or a `pg.Pool`");
     this.#pool.on("error", ignore);
   }
 
@@ -173,8 +174,9 @@ class Attempt {
     readonly call: Details,
     readonly transact: Transact,
   ) {
-    const { idempotencyKey, key } = call;
-    this.#id = [idempotencyKey, key.startsWith(BY_ARGUMENTS) ? key.slice(BY_ARGUMENTS.length, key.lastIndexOf(":")) : key];
+    const { idempotencyKey = "", key, host } = call;
+    const run = key.startsWith(BY_ARGUMENTS) ? key.slice(BY_ARGUMENTS.length, key.lastIndexOf(":")) : key;
+    this.#id = [host.keyScope + idempotencyKey, run];
     this.#input = stringify(write(undefined, call.sent));
   }
 
@@ -186,7 +188,7 @@ class Attempt {
       if (outcome !== UNFINISHED) return outcome;
     } catch (error) {
       if (!this.#hasClaimed || this.call.signal.aborted) throw error;
-      outcome = ["failed", toWire(asFailure(this.call.logger, this.step.name, error))];
+      outcome = ["failed", toWire(asFailure(this.call.host.logger, this.step.name, error))];
     }
     // The commit may have got through after all, or a frozen attempt may be about to begin.
     return (await this.transact("read committed", (it) => this.#claim(it, stringify(outcome)))) ?? outcome;

@@ -6,6 +6,7 @@
  */
 
 import { type ChildProcessByStdio, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
@@ -99,6 +100,7 @@ export class Simulation {
   readonly #nodes: Nodes;
   readonly #cluster: Cluster;
   readonly #options: SimulationOptions & { mocks: (readonly [Mockable, Mock])[] };
+  readonly #keyScope = `${randomUUID()}:`;
   #services: readonly Service[] = [];
   #mocks = new Mocks([], []);
   #worker: Worker | undefined;
@@ -187,7 +189,13 @@ export class Simulation {
     const all = [...given, ...standIns(given, new Map(pairs).keys()), own];
     const mocks = new Mocks(all, pairs);
     const build = `simulated-${++this.#serial}`;
-    const worker = new Worker(all, { cluster: this.#cluster, build, logger, wrap: (it) => mocks.wrap(it) });
+    const worker = new Worker(all, {
+      cluster: this.#cluster,
+      build,
+      logger,
+      keyScope: this.#keyScope,
+      wrap: (it) => mocks.wrap(it),
+    });
     this.#worker?.kill();
     await this.#nodes.ask("disconnect");
     [this.#services, this.#mocks, this.#worker] = [given, mocks, worker];

@@ -49,6 +49,8 @@ export interface WorkerOptions {
   logger?: Logger;
   /** @internal Changes what is run under each name, but not the manifest. */
   wrap?: (definition: Definition) => Definition;
+  /** @internal Sets apart the records that one simulation leaves in a real database, since all have the same keys. */
+  keyScope?: string;
 }
 
 export interface ServeOptions extends WorkerOptions {
@@ -117,7 +119,13 @@ export class Worker {
     this.#graceMs = positive("graceMs", options.graceMs, LONGEST_TIMER_MS);
     const pollMs = positive("pollMs", options.pollMs, 1000);
     const polling = pollMs === null ? undefined : new Polling(pollMs);
-    this.#host = new Host(definitions, options.logger ?? console, options.cachedRuns ?? 10_000, polling);
+    this.#host = new Host(
+      definitions,
+      options.logger ?? console,
+      options.cachedRuns ?? 10_000,
+      polling,
+      options.keyScope,
+    );
     setMaxListeners(0, this.#stopping.signal);
 
     const { version } = createRequire(import.meta.url)("../package.json") as { version: string };

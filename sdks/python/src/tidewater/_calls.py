@@ -49,7 +49,8 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     signs = Signs()
     made = _Attempt(connection, id, name, time_limit_ms, signs, is_awaited=is_awaited)
     idempotency_key, after_restore = (detail, False) if verb == "call" else (None, detail)
-    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit, _signs=signs, _sent=sent)
+    scope = connection.worker._key_scope
+    call = Call(key, idempotency_key, after_restore, queue, signs, sent, scope, made.emit)
     made.begin(definition, code, (input, call)[: code.arity])
     return None
 

@@ -217,6 +217,7 @@ class Call:
     _signs: Signs = field(default_factory=Signs, repr=False, compare=False)
     _sent: Json = field(default=None, repr=False, compare=False)
     """The input, as the node has it."""
+    _key_scope: str = field(default="", repr=False, compare=False)
 
     @property
     def is_cancelled(self) -> bool:

@@ -14,6 +14,7 @@ import json
 import os
 import subprocess
 import threading
+import uuid
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
@@ -61,6 +62,7 @@ class Simulation:
     ) -> None:
         self._given_mocks, self._server = dict(mocks or {}), server or find_server()
         self._ids, self._asking = itertools.count(1), threading.Lock()
+        self._key_scope = f"{uuid.uuid4()}:"
         self._serving: concurrent.futures.Future[None] | None = None
         with contextlib.ExitStack() as stack:
             pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
@@ -135,6 +137,7 @@ class Simulation:
         everything = *services, *stand_ins(services, self._given_mocks), _own
         self._services, self._mocks = services, Mocks(everything, self._given_mocks)
         worker = Worker(*everything, cluster=self._cluster, build=f"simulated-{next(self._ids)}")
+        worker._key_scope = self._key_scope
         worker._definitions = {name: self._mocks.wrap(it) for name, it in worker._definitions.items()}
         if self._serving:
             self._serving.cancel()

@@ -130,6 +130,8 @@ class Worker:
         self._calls: set[asyncio.Task[None]] = set()
         self._overdue_calls: dict[asyncio.Task[None], tuple[Connection, Callable[[], None] | None]] = {}
         """Those that run on past their time limits, each with what gives it up if no node awaits it."""
+        self._key_scope = ""
+        """Sets apart the records that one simulation leaves in a real database, since all have the same keys."""
         self._queued_calls: defaultdict[str, list[None]] = defaultdict(list)
         self._alone: _Alone | None = None
         self._slices = Slices()

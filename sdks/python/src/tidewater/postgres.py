@@ -182,7 +182,7 @@ class _Attempt:
     def __init__(self, step: _Step, call: Call) -> None:
         self._step, self._input, self._has_claimed = step, dumps(call._sent), False
         run = call.key.removeprefix(BY_ARGUMENTS)
-        self._id = call.idempotency_key, run if run == call.key else run.rpartition(":")[0]
+        self._id = f"{call._key_scope}{call.idempotency_key}", run if run == call.key else run.rpartition(":")[0]
 
     async def outcome(self) -> Json:
         """The one outcome that the database has for this key."""

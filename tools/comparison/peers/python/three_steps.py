@@ -8,18 +8,13 @@ The two systems take turns, run by run, so a busy host slows both alike.
 
 import argparse
 import contextlib
-import statistics
-import subprocess
-import tempfile
-import time
-import uuid
 from collections.abc import Callable, Iterator
 
 from dbos import DBOS
 from tidewater import Flow, Service
 from tidewater.testing import TemporaryCluster
 
-PORT = "5544"
+import by_turns
 
 SignUp = Callable[[str], str]
 
@@ -51,54 +46,25 @@ def on_tidewater(options: argparse.Namespace) -> Iterator[SignUp]:
 
 @contextlib.contextmanager
 def on_dbos(options: argparse.Namespace) -> Iterator[SignUp]:
-    def unprivileged(program: str, *arguments: str) -> list[str]:
-        return ["unshare", "--map-user=65534", f"{options.postgres}/{program}", *arguments]
+    with by_turns.postgres(options) as url:
+        DBOS(config={"name": "signup", "system_database_url": url, "log_level": "ERROR"})
+        create, start, send = DBOS.step()(create_account), DBOS.step()(start_plan), DBOS.step()(send_welcome)
 
-    with tempfile.TemporaryDirectory() as folder:
-        subprocess.run(unprivileged("initdb", "-D", folder, "-U", "postgres"), check=True, capture_output=True)
-        delayed = [options.slowsync, str(1000 * options.flush_ms)]
-        server = subprocess.Popen([*delayed, *unprivileged("postgres", "-D", folder, "-p", PORT, "-k", folder)])
+        @DBOS.workflow()
+        def signup(email: str) -> str:
+            return send(email, start(create(email), "pro"))
+
+        DBOS.launch()
         try:
-            while subprocess.run(unprivileged("pg_isready", "-q", "-h", "127.0.0.1", "-p", PORT)).returncode:
-                time.sleep(0.1)
-            url = f"postgresql://postgres@127.0.0.1:{PORT}/postgres"
-            DBOS(config={"name": "signup", "system_database_url": url, "log_level": "ERROR"})
-            create, start, send = DBOS.step()(create_account), DBOS.step()(start_plan), DBOS.step()(send_welcome)
-
-            @DBOS.workflow()
-            def signup(email: str) -> str:
-                return send(email, start(create(email), "pro"))
-
-            DBOS.launch()
             yield signup
         finally:
             DBOS.destroy()
-            subprocess.run(unprivileged("pg_ctl", "stop", "-D", folder, "-m", "immediate", "-s"))
-            server.wait()
-
-
-def milliseconds_of(sign_up: SignUp) -> float:
-    email, began = uuid.uuid4().hex, time.perf_counter()
-    if (answer := sign_up(email)) != f"{email} account-{email} pro":
-        raise SystemExit(f"a wrong answer: {answer}")
-    return 1000 * (time.perf_counter() - began)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser()
-    for program in "tidewater", "postgres", "slowsync":
-        parser.add_argument(f"--{program}", required=True)
-    parser.add_argument("--flush-ms", type=int, default=8)
-    parser.add_argument("--runs", type=int, default=200)
-    options = parser.parse_args()
-    tempfile.tempdir = "/dev/shm"
+    options = by_turns.read_options()
     with on_tidewater(options) as tidewater, on_dbos(options) as dbos:
-        pairs = [(milliseconds_of(tidewater), milliseconds_of(dbos)) for _ in range(20 + options.runs)][20:]
-    for name, times in zip(("tidewater", "dbos"), zip(*pairs, strict=True), strict=True):
-        marks = statistics.quantiles(times, n=100)
-        print(
-            f"{name}, {options.flush_ms} ms a flush: p50 {marks[49]:.1f} ms, p90 {marks[89]:.1f}, p99 {marks[98]:.1f}"
-        )
+        by_turns.compare(options, {"tidewater": tidewater, "dbos": dbos}, lambda it: f"{it} account-{it} pro")
 
 
 if __name__ == "__main__":

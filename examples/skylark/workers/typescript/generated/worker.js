@@ -243,6 +243,11 @@ var TimedOut = class extends Failure {
 var Abandoned = class extends Error {
   name = "Abandoned";
 };
+var OutcomeUnknown = class extends Error {
+  constructor(cause) {
+    super("the outcome is unknown", { cause });
+  }
+};
 function shorten(reason) {
   return reason.slice(0, 4096).toWellFormed();
 }
@@ -465,6 +470,19 @@ function isOpen(value) {
     (field) => "value" in field && typeof field.value !== "function"
   );
 }
+function isEqual(one, other) {
+  const shown = (value) => {
+    try {
+      return JSON.stringify(
+        value,
+        (_, part) => typeof part === "bigint" || typeof part === "object" && !isOpen(part) ? String(part) : part
+      );
+    } catch {
+      return void 0;
+    }
+  };
+  return isDeepStrictEqual2(one, other) && shown(one) === shown(other);
+}
 function copyIfOpen(value) {
   if (isPlain(value)) return shallowCopy(value);
   if (!isOpen(value)) return void 0;
@@ -473,7 +491,7 @@ function copyIfOpen(value) {
   return Object.create(Reflect.getPrototypeOf(value), fields);
 }
 function keptDifferences(one, other, seen = /* @__PURE__ */ new Set()) {
-  if (isDeepStrictEqual2(one, other)) return [];
+  if (isEqual(one, other)) return [];
   if (canBeKept(one)) return [[]];
   if (!isOpen(one) || !isOpen(other) || seen.has(one)) return void 0;
   const outline = (it) => [Reflect.getPrototypeOf(it), ...Object.keys(it)];
@@ -489,7 +507,8 @@ function keptDifferences(one, other, seen = /* @__PURE__ */ new Set()) {
   return paths;
 }
 function isAlike(one, other, seen = /* @__PURE__ */ new Set()) {
-  if (isDeepStrictEqual2(one, other) || typeof one === "function" && typeof other === "function") return true;
+  if (isDeepStrictEqual2(one, other)) return isEqual(one, other);
+  if (typeof one === "function" && typeof other === "function") return true;
   const hasOnlyFields = (it) => Array.isArray(it) || Object.prototype.toString.call(it) === "[object Object]";
   if (!hasOnlyFields(one) || !hasOnlyFields(other) || !isDeepStrictEqual2(Object.keys(one), Object.keys(other)))
     return false;
@@ -654,10 +673,13 @@ function stabilized(schema, value, reading) {
 }
 function keptChanges(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
-  if (second === reading) return [];
-  return gapsIn(value, reading).flatMap(
-    (gap) => (keptDifferences(partAt(reading, gap), partAt(second, gap)) ?? []).map((path) => [...gap, ...path])
-  );
+  if (!schema || second === reading) return [];
+  return gapsIn(value, reading).flatMap((gap) => {
+    const [one, other] = [partAt(reading, gap), partAt(second, gap)];
+    const kept = keptDifferences(one, other);
+    if (!kept && !isAlike(one, other)) refuseDefaults(schema, value, [gap]);
+    return (kept ?? []).map((path) => [...gap, ...path]);
+  });
 }
 function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
@@ -669,8 +691,12 @@ function readStable(schema, value, { fillsTimes = false } = {}) {
     const part = partAt(first, path);
     return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
   });
-  if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]))) return first;
-  throw located(new LossyValue("it is missing, and its default would differ at each reading"), names[0] ?? []);
+  refuseDefaults(schema, value, names);
+  return first;
+}
+function refuseDefaults(schema, value, gaps) {
+  if (readAlikeAtOnce(schema, value, withParts(value, gaps, () => [[true]]))) return;
+  throw located(new LossyValue("it is missing, and its default would differ at each reading"), gaps[0] ?? []);
 }
 function readAlikeAtOnce(schema, one, other) {
   try {
@@ -682,8 +708,8 @@ function readAlikeAtOnce(schema, one, other) {
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
   if (typeof before !== "object") {
-    const isEqual = (typeof before === "bigint" || typeof after === "bigint") && typeof after !== "string";
-    if (isEqual && before == after) return;
+    const isEqual2 = (typeof before === "bigint" || typeof after === "bigint") && typeof after !== "string";
+    if (isEqual2 && before == after) return;
     if (typeof before === "bigint" && typeof after === "number") throw new LossyValue("a number would round this");
     if (isWriting) throw new BadValue("the schema would read this back as another value");
     return;
@@ -754,10 +780,12 @@ var MOST_QUEUED = 16;
 var MOST_QUEUED_AT_A_STANDSTILL = 4;
 var ABORT_MS = 100;
 var Details = class {
-  constructor(key, detail, aborter, queued, emit, heartbeat) {
+  constructor(key, detail, aborter, queued, emit, heartbeat, sent, host) {
     this.queued = queued;
     this.emit = emit;
     this.heartbeat = heartbeat;
+    this.sent = sent;
+    this.host = host;
     this.idempotencyKey = typeof detail === "string" ? detail : void 0;
     this.afterRestore = typeof detail === "boolean" ? detail : void 0;
     this.#key = key;
@@ -766,6 +794,8 @@ var Details = class {
   queued;
   emit;
   heartbeat;
+  sent;
+  host;
   idempotencyKey;
   afterRestore;
   #key;
@@ -820,7 +850,8 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
     const message = emitMessage(stream2, value);
     if (calls2.has(giveUp)) connection.send(id, message);
   };
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit, heartbeat);
+  const queued = (wait) => countWhile(wait, queuedCalls, name);
+  const call = new Details(key, detail, aborter, queued, emit, heartbeat, sent, connection.host);
   const end = (reply) => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);
@@ -877,6 +908,7 @@ async function replyOf(definition, code, logger) {
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
+    if (error instanceof OutcomeUnknown) return ["unclear", report(logger, name, error.cause)];
     if (definition.isPlain) return ["failed", [], toWire(asFailure(logger, name, error))];
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
@@ -3123,7 +3155,7 @@ function replyTo(error, { name, settings }, logger) {
 }
 
 // ../../../../sdks/typescript/src/connection.ts
-var VERSIONS = [1, 2];
+var VERSIONS = [1, 2, 3];
 var SILENT_SECONDS = 10;
 function expect(isWellFormed, what) {
   if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
@@ -3375,16 +3407,18 @@ function buildLabel(manifest) {
 
 // ../../../../sdks/typescript/src/host.ts
 var Host = class {
-  constructor(definitions, logger, cachedRuns, polling) {
+  constructor(definitions, logger, cachedRuns, polling, keyScope = "") {
     this.definitions = definitions;
     this.logger = logger;
     this.cachedRuns = cachedRuns;
     this.polling = polling;
+    this.keyScope = keyScope;
   }
   definitions;
   logger;
   cachedRuns;
   polling;
+  keyScope;
   connections = /* @__PURE__ */ new Set();
   /** For each open call, what gives it up. */
   calls = /* @__PURE__ */ new Set();
@@ -3581,7 +3615,13 @@ var Worker2 = class {
     this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS);
     const pollMs = positive("pollMs", options2.pollMs, 1e3);
     const polling = pollMs === null ? void 0 : new Polling(pollMs);
-    this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
+    this.#host = new Host(
+      definitions,
+      options2.logger ?? console,
+      options2.cachedRuns ?? 1e4,
+      polling,
+      options2.keyScope
+    );
     setMaxListeners(0, this.#stopping.signal);
     const { version } = createRequire3(import.meta.url)("../package.json");
     const build = options2.build ?? process.env.TIDEWATER_BUILD ?? buildLabel(described);

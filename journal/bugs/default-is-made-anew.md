@@ -24,15 +24,19 @@ Of an instance of the application's class, TypeScript journals the fields that d
 
 Rust reads a row a second time if its type writes other JSON than was stored, and refuses it if the readings differ.
 
+That missed the time in seconds. So each thread also keeps one such row of each type, and reads it again when a row is filled in otherwise. Looking for numbers near the real time was rejected: it misses a time a month ahead, and a fixed date can look the same.
+
+TypeScript pauses a run whose changing default no journal can keep: an instance with private fields, with functions in its fields, or of a built-in class such as `URL`. It compares such instances by their JSON and their text too.
+
 ## What is left
 
-Rust does not see a default that two readings in a row share, such as the time in seconds.
-In TypeScript, a workflow's default still differs between replays if it is an instance with private fields, with functions in its fields, or of a built-in class such as `URL`. A copy of such an instance would not work.
+In Rust, a thread's first readings pass until the default has changed, so a new leader may give a row another time than the last one did.
+In TypeScript, an instance whose change shows in no field, nor in its JSON or its text, still differs between replays.
 
 ## Test
 
-`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_replayed_defaults.py` and `sdks/typescript/test/readings.test.js`. For rows and dates, `test_row_defaults.py`, `row-defaults.test.js` and `defaults.test.js`. For instances, `instance-defaults.test.js`. For Rust, `a_replay_reads_the_defaults…` and `a_row_that_lacks_a_field…`, and the expected failure `a_default_that_changes_only_between_steps…`.
+`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_replayed_defaults.py` and `sdks/typescript/test/readings.test.js`. For rows and dates, `test_row_defaults.py`, `row-defaults.test.js` and `defaults.test.js`. For instances, `instance-defaults.test.js`. For Rust, `a_replay_reads_the_defaults…` and `a_row_that_lacks_a_field…`, `a_default_that_changes_only_between_steps…`, and the expected failure `a_coarse_default_is_the_same…`.
 
 ## Cost
 
-A second reading of an effect's input, and of the rows and the workflow's values whose types run code of their own. In Rust, of the rows that lack a field.
+A second reading of an effect's input, and of the rows and the workflow's values whose types run code of their own. In Rust, of the rows that lack a field, which are also written once more.

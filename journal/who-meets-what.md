@@ -1,7 +1,7 @@
 # Who can meet the open losses and wrong answers
 
-The goal was that [the known issues](../docs/known-issues.md) hold no loss or wrong answer that an ordinary user can meet under the defaults. **It is not wholly met.** Of the 20 rows, three need no fault,
-and two more need only a common one. None of the three loses data or charges twice. The verdicts are model-labelled, from each bug's page and test.
+The goal was that [the known issues](../docs/known-issues.md) hold no loss or wrong answer that an ordinary user can meet under the defaults. **It is not wholly met.** Of the 20 rows, ordinary code can meet three with no fault,
+and two more need only a common fault. None of the three loses data or charges twice. The verdicts are model-labelled, from each bug's page and test.
 
 ## An ordinary user can meet these
 
@@ -25,7 +25,7 @@ A 307 to the aimed request has the first fault too. Refusing a request for its a
 | [A lost TypeScript side goes on](bugs/then-resolve-outlives-timeout.md) | Code that is a queue but for its intent: a race's side hands a job to a promise that other code made after the side began, from the end of an earlier job. Removing the rule would pause every `p-limit` beside a timeout, which is far more common. |
 | [A random child id](bugs/random-child-id.md) | The loss of the whole cluster, a restore, an id that the code draws though it may be left out, and a list that names that id against the guide. |
 | [A list that says too little](bugs/lists-that-say-too-little.md) | A restore with a flag that says to trust it. |
-| [A second `init`](bugs/histories-that-look-alike.md) | Every machine without its folder, and `init` again, within the file's first hour or with a file that has no `created_at`. `init-cluster` writes that line, but the releases' files may lack it. Demanding it would break the contract's `init --dir DIR` for a file that was written by hand. |
+| [A second `init`](bugs/histories-that-look-alike.md) | Every machine without its folder, and `init` again, within the file's first hour or with a file that has no `created_at`. `init-cluster` writes that line, but files from before `499d1cdc` lack it. Demanding it would break the contract's `init --dir DIR` for a file that was written by hand. |
 | [An override beside an old disk](bugs/histories-that-look-alike.md) | A lost majority, an old disk, and the operator's order. |
 | [An old row is shared](bugs/old-row-is-shared.md) | Data from `6f4629af`, a table that is then made nested, and another key that uses the old row's name and has its slot, one in 256. No fault is needed, but no later release writes such rows. |
 | [Two disks lose their last flushes](bugs/log-tail-lost.md) | A power cut, and two disks that lie about syncs. |

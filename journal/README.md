@@ -155,6 +155,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [copysets](copysets.md) | Replicas in fixed groups of machines, against scattered |
 | [real-machines](real-machines.md) | What a real network taught |
+| [eighty-machines](eighty-machines.md) | Shared shards and logging once on 80 real machines, beside `499d1cdc` and a bare relay |
 | [scaling-by-process](scaling-by-process.md) | The figures for many instances and machines, when each instance was a process |
 | [scaling-shared-nodes](scaling-shared-nodes.md) | The same, with one node for each machine |
 | [packets](packets.md) | Trunks and a write budget, for throughput on many machines |

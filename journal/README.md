@@ -20,6 +20,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [direct-starts](direct-starts.md) | Starts with no task; what a wake-up costs the ingress, and why pacing it was not kept |
+| [edge-limits](edge-limits.md) | Why the ingress and calls miss their budgets, and why a burst's p99 is its backlog |
 | [rows](rows.md) | How an action is logged, held and settled |
 | [cost-by-stage](cost-by-stage.md) | One profile by stage, what a third round of trimming gave, and followers that only log |
 | [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |

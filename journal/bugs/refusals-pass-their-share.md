@@ -31,7 +31,29 @@ In a *siege* that rate lasts 6 s, and clients ask every second until they are an
 
 **None is better at both, so none was taken.** A pause makes refusals cheaper by batching them, and wins the siege. But a connection is read in order, so in a flood what it reads is already stale.
 Holding the budget exactly would make that worse. And a refusal at the ingress still costs about 28 µs when it wakes its thread alone, so sparing the way to the home gains less than we guessed.
-What is left to try is a short pause, of about 10 ms, that grows only while refused clients are seen to come back.
+
+### A short pause, and stale starts
+
+[A second patch](../stale-starts.patch) has two more ideas, and neither was taken.
+
+**A thread in debt sleeps until 10 ms after it last woke.** That was tried alone, and with a budget that is four times as large before the long pauses begin.
+Eight clusters ran at once, each on one core of a host of 32, under this check's clients at 17,100 and 8,550 a second. That was probably far more than three times what a core could then take. Goodput is a share of 5,700, in three runs.
+
+| | flood | siege | seconds until the siege's backlog had gone |
+|---|---|---|---|
+| as it is | 8; 31; 18% | 38; 60; 49% | 32; 16; 24 |
+| the short pause | 5; 34; 22% | 43; 67; 50% | 19; 13; 22 |
+| that, and the larger budget | 4; 47; 26% | 39; 55; 53% | 35; 16; 20 |
+| that, and almost no long pauses | 7; 39; 21% | 37; 50; 47% | 27; 18; 24 |
+
+The small gain did not repeat. Under `skylark load`, in four pairs at 7,500 and 17,000 a second, the third row charged 4 to 12% fewer cards than the first.
+An overloaded thread has large batches already: it wakes about once for twenty requests. **A refusal takes 20 µs on its thread even then,** and two fifths of that are in `h2` and its crates.
+
+**A start that has lain in its socket for a second is refused at the ingress,** while homes refuse fresh ones. At 21,000 a second half of all charges were for clients that had left, so this should have doubled the goodput. It gave 19 and 31%, against 22%.
+Probably too few connections stay fresh to fill the homes. It would also refuse the repeats of runs that exist, which [the guarantees](../../docs/concepts/guarantees.md) rule out.
+
+The unchanged build passed the whole scenario once on a busy host, with exactly the 70% that its flood demands. A shortened flood collapses to a quarter, with any of these settings, when the check's own clients are short of CPU.
+What would mend it is a refusal for half the price, which means one that is made before the body is read and the home is asked. That too would refuse repeats.
 
 ## Test
 

@@ -1,5 +1,6 @@
 """Reads callgrind's output, and shares its counts out among the stages of a checkout, by call stack."""
 
+import functools
 import re
 from collections import Counter
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ OUTER_STAGES = {
     "followers": r"replication::follower::(Applier|Work)",
     "store": r"tidewater_storage::store::(jobs|worker|merge)",
     "outside calls": r"runtime::calls|tidewater::outbound|skylark::gateway",
-    "ingress": r"runtime::async_side|tidewater_node::ingress|tidewater::http|skylark::api",
+    "ingress": r"runtime::async_side::(start_thread|respond)|tidewater_node::ingress|tidewater::http|skylark::api",
     "values": r"tidewater_sdk::value",
     "leaders settle": r"executor::verdicts|state_machine::(settling|endings)|shard::watermarks",
 }
@@ -29,16 +30,27 @@ INNER_STAGES = {
     "links": r"net::links|protocol::detour",
     "the loop": r"tidewater_node::(driver|runtime)|protocol::node::",
 }
+# These threads have one job each. `perf` names a sample's thread, and callgrind does not.
+STAGES_OF_THREADS = {"async": "ingress", "calls": "outside calls", "apply": "followers"}
 STAGES = [*INNER_STAGES, *OUTER_STAGES, "other"]
 
 ALLOCATOR = re.compile(r"(__rustc::)?__rust_(alloc|alloc_zeroed|realloc)$")
+TYPE_ARGUMENTS = re.compile(r"(?<=\w)<[^<>]*>")
 PRELOADED = {"memmove", "memcpy"}
 # What `count_bytes` of copies.c takes besides one instruction for each byte: two moves, the last round, and the return.
 COUNTING_OVERHEAD = 4
 
 
+@functools.cache
+def without_type_arguments(frame: str) -> str:
+    """They name modules that the function is no part of: `run_node<skylark::api::Api>` is the whole main thread."""
+    shorter = TYPE_ARGUMENTS.sub("", frame.replace("->", ""))
+    return frame if shorter == frame else without_type_arguments(shorter)
+
+
 def stage_of(frames: list[str]) -> str:
     """The innermost frame comes first."""
+    frames = list(map(without_type_arguments, frames))
     whole = " ".join(frames)
     outer = (stage for stage, pattern in OUTER_STAGES.items() if re.search(pattern, whole))
     inner = (stage for frame in frames for stage, pattern in INNER_STAGES.items() if re.search(pattern, frame))

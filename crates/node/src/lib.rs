@@ -67,7 +67,7 @@ pub use runtime::{
     async_side::look_for_a_hang_up,
     calls::{BlockingWork, spawn_blocking},
     clock::wall_time,
-    cores::busy_threads,
+    cores::{busy_threads, is_crowded_by},
 };
 #[doc(hidden)]
 pub use stand_in::{Asker, StandIn};

@@ -8,7 +8,6 @@ use crate::Topology;
 
 const MOST_SHARD_THREADS: usize = 16;
 /// Below this share, a woken thread would mostly interrupt another node's turn.
-#[cfg(target_os = "linux")]
 const CROWDED_SHARE: f32 = 0.5;
 /// From so many nodes on a host, if they have one or two whole cores each, each has a [`Seat`].
 const MANY_NODES: usize = 8;
@@ -97,9 +96,17 @@ impl Cores {
 
 /// How many shards a node can keep busy at once, if so many `nodes` share this host and each has its usual threads, or `threads`.
 pub fn busy_threads(nodes: usize, threads: Option<usize>) -> NonZeroUsize {
-    let share = std::thread::available_parallelism().map_or(1, usize::from) as f32 / nodes as f32;
-    let threads = Router::threads_with_shards(threads.unwrap_or(Cores::for_share(share).shard_threads));
+    let threads = Router::threads_with_shards(threads.unwrap_or(Cores::for_share(share_among(nodes)).shard_threads));
     NonZeroUsize::new(threads.len()).unwrap_or(NonZeroUsize::MIN)
+}
+
+/// Whether so many nodes would have to take turns on each of this host's cores. It is never so on other systems than Linux.
+pub fn is_crowded_by(nodes: usize) -> bool {
+    cfg!(target_os = "linux") && share_among(nodes) < CROWDED_SHARE
+}
+
+fn share_among(nodes: usize) -> f32 {
+    std::thread::available_parallelism().map_or(1, usize::from) as f32 / nodes as f32
 }
 
 pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {

@@ -35,6 +35,7 @@ pub struct Child {
     pub pid: u32,
     pub start_at: Option<Instant>,
     is_companion: bool,
+    shares_addresses: bool,
     process: Option<process::Child>,
     started: Instant,
     backoff: Duration,
@@ -42,8 +43,12 @@ pub struct Child {
 
 impl Child {
     pub fn node(name: String, command: Vec<String>) -> Child {
-        let (started, backoff) = (Instant::now(), Duration::ZERO);
-        Child { name, command, pid: 0, start_at: None, is_companion: false, process: None, started, backoff }
+        let (pid, start_at, is_companion, shares_addresses, process, backoff) = Default::default();
+        Child { name, command, pid, start_at, is_companion, shares_addresses, process, started: Instant::now(), backoff }
+    }
+
+    pub fn sharing_addresses(self, shares_addresses: bool) -> Child {
+        Child { shares_addresses, ..self }
     }
 
     pub fn companion(name: String, command: Vec<String>) -> Child {
@@ -74,6 +79,9 @@ impl Child {
             };
             // SAFETY: `signal` may be called between a fork and an exec.
             unsafe { command.pre_exec(ignore) };
+        }
+        if self.shares_addresses {
+            super::shared_addresses::give_to(&mut command);
         }
         let process = command.spawn().map_err(Error::file(self.command[0].as_ref()))?;
         pid_file.inspect(|file| file.sign(process.id()));

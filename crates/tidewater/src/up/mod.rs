@@ -11,6 +11,7 @@ mod own_address;
 mod planning;
 mod readiness;
 mod roster;
+mod shared_addresses;
 mod supervisor;
 
 use std::{
@@ -172,6 +173,8 @@ impl Up {
         let companions = self.companions.iter().filter_map(|child| self.plan.companions.get(&child.name).copied());
         let (companions, folder) = (companions.collect(), self.folder.clone());
         let nodes = info.nodes.iter().map(|node| Child::node(node.name.clone(), node.command.clone()));
+        let shares_addresses = shared_addresses::suit(&self.plan);
+        let nodes = nodes.map(|node| node.sharing_addresses(shares_addresses));
         let workers = info.workers.iter().map(|worker| Child::companion(worker.name.clone(), worker.command.clone()));
         let children = nodes.chain(workers).chain(self.companions).collect();
 
@@ -180,6 +183,9 @@ impl Up {
             info.nodes.len(),
             self.folder.path().display()
         ));
+        if shares_addresses {
+            say(format_args!("this host is crowded and only it can reach the nodes, so they run without ASLR, for speed"));
+        }
         zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));
         let ignored = self.cluster_file.iter().flat_map(|file| file.ignored_lines(&self.plan.shape()));
         ignored.chain(shared_hosts::warning(&self.plan)).for_each(|warning| say(format_args!("{warning}")));

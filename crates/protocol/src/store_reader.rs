@@ -139,6 +139,11 @@ impl StoreReader {
         self.garbage.push(Box::new(cache));
     }
 
+    #[inline]
+    pub fn has_garbage(&self) -> bool {
+        !self.garbage.is_empty()
+    }
+
     pub fn take_garbage(&mut self) -> impl Iterator<Item = Box<dyn Send>> {
         self.garbage.drain(..)
     }

@@ -54,6 +54,7 @@ pub struct Outbox {
     notices: Vec<(NodeId, Notice)>,
     /// They are empty between turns, and kept for their capacity.
     batches: Vec<OpenBatch>,
+    may_have_open_batches: bool,
     peers: Vec<Peer>,
 }
 
@@ -93,6 +94,7 @@ impl Outbox {
     /// For another node.
     pub fn send_in_batch(&mut self, to: NodeId, part: BatchPart, fates: &Fates, env: &Environment) {
         self.gossip_to(to, fates, env);
+        self.may_have_open_batches = true;
         let has_entries = part.entry.is_some();
         let batch = match self.batches.iter().position(|it| (it.to, it.has_entries) == (to, has_entries)) {
             Some(place) => &mut self.batches[place],
@@ -106,11 +108,16 @@ impl Outbox {
         }
     }
 
+    #[inline]
     pub fn gossip_to(&mut self, to: NodeId, fates: &Fates, env: &Environment) {
         let told = std::mem::replace(&mut self.peers[usize::from(to.0)].told, fates.version());
-        if told == fates.version() {
-            return;
+        if told != fates.version() {
+            self.gossip_since(told, to, fates, env);
         }
+    }
+
+    #[cold]
+    fn gossip_since(&mut self, told: u64, to: NodeId, fates: &Fates, env: &Environment) {
         let gossip: Vec<_> = fates.gossip_since(told).cloned().collect();
         if !gossip.is_empty() {
             self.send(to, Message::Gossip(gossip), fates, env);
@@ -121,6 +128,12 @@ impl Outbox {
         self.notices.push((to, notice));
     }
 
+    #[inline]
+    pub fn has_notices(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
+    #[inline(never)]
     pub fn send_notices(&mut self, fates: &Fates, env: &Environment) {
         let mut notices = std::mem::take(&mut self.notices);
         notices.sort_by_key(|(to, _)| *to);
@@ -139,9 +152,17 @@ impl Outbox {
         self.loopback.pop_front()
     }
 
+    #[inline]
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
-        outputs.append(&mut self.outputs);
-        outputs.extend(self.batches.iter_mut().filter_map(OpenBatch::close));
+        if std::mem::take(&mut self.may_have_open_batches) {
+            self.close_batches();
+        }
+        if outputs.is_empty() { std::mem::swap(outputs, &mut self.outputs) } else { outputs.append(&mut self.outputs) }
+    }
+
+    #[inline(never)]
+    fn close_batches(&mut self) {
+        self.outputs.extend(self.batches.iter_mut().filter(|batch| batch.bytes > 0).filter_map(OpenBatch::close));
     }
 
     pub fn heard_from(&mut self, peer: NodeId, now: Micros) {

@@ -123,8 +123,11 @@ impl Context {
         self.watched.clear();
     }
 
+    #[inline]
     pub fn send_notices(&mut self) {
-        self.outbox.send_notices(&self.fates, &self.env);
+        if self.outbox.has_notices() {
+            self.outbox.send_notices(&self.fates, &self.env);
+        }
     }
 
     pub fn has_loopback(&self) -> bool {
@@ -135,8 +138,16 @@ impl Context {
         self.outbox.pop_loopback()
     }
 
+    #[inline]
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
         self.outbox.drain_into(outputs);
+        if self.workers.may_have_outputs() || self.store.has_garbage() {
+            self.drain_rest_into(outputs);
+        }
+    }
+
+    #[inline(never)]
+    fn drain_rest_into(&mut self, outputs: &mut Vec<Output>) {
         self.workers.drain_into(outputs);
         outputs.extend(self.store.take_garbage().map(Output::Dispose));
     }

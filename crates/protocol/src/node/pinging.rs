@@ -47,6 +47,7 @@ impl ShardThread {
         self.pinger.as_ref().map_or(Micros::MAX, |pinger| pinger.detector.next_round())
     }
 
+    #[inline(never)]
     pub(super) fn ping_if_due(&mut self) {
         let context = &mut self.context;
         let Some(pinger) = self.pinger.as_mut().filter(|it| context.now >= it.detector.next_round()) else { return };

@@ -150,7 +150,9 @@ impl ShardThread {
     /// Call it after every batch of inputs. After an error the whole node must be dropped and started anew.
     pub fn poll(&mut self, now: Micros, outputs: &mut Vec<Output>) -> Result<Micros, StoreError> {
         self.context.advance_clock(now);
-        self.ping_if_due();
+        if self.context.now >= self.next_pings() {
+            self.ping_if_due();
+        }
         if self.context.now >= self.next_tick {
             self.tick();
         } else if self.is_idle && self.next_seal.is_none_or(|due| due > self.context.now) {
@@ -166,12 +168,12 @@ impl ShardThread {
             self.replicas.seal(&mut self.log, &mut self.context);
             self.run_until_quiet();
         }
-        if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(self.context.now)) {
-            inspection.answer(&mut self.context);
+        if self.inspection.is_some() {
+            self.end_inspection_if_over();
         }
-        self.drop_damaged_replicas();
-        if let Some(failure) = self.context.store.first_failure() {
-            return Err(failure);
+        if self.context.store.has_failed() {
+            self.deal_with_failures();
+            self.context.store.first_failure().map_or(Ok(()), Err)?;
         }
         let next_flush = self.tend_log();
         let next_seal = if self.is_seal_due() { 0 } else { self.next_seal.unwrap_or(Micros::MAX) };
@@ -182,7 +184,22 @@ impl ShardThread {
         Ok(due)
     }
 
+    #[cold]
+    fn end_inspection_if_over(&mut self) {
+        if let Some(inspection) = self.inspection.take_if(|inspection| inspection.is_over(self.context.now)) {
+            inspection.answer(&mut self.context);
+        }
+    }
+
+    #[inline]
     pub(super) fn drop_damaged_replicas(&mut self) {
+        if self.context.store.has_failed() {
+            self.deal_with_failures();
+        }
+    }
+
+    #[cold]
+    fn deal_with_failures(&mut self) {
         let context = &mut self.context;
         while let Some(failure) = context.store.first_failure()
             && let Some(shard) = failure.shard()
@@ -196,6 +213,7 @@ impl ShardThread {
         }
     }
 
+    #[inline(never)]
     fn tick(&mut self) {
         let context = &mut self.context;
         let step = TICK.min(context.settings.tick()) / self.replicas.slices() as u64;
@@ -246,7 +264,8 @@ impl ShardThread {
             }
             let resumed = self.replicas.resume(context);
             context.send_notices();
-            if !self.pass_on_worker_notices() && !resumed && !self.context.has_loopback() {
+            let has_notices = context.workers.may_have_notices() && self.pass_on_worker_notices();
+            if !has_notices && !resumed && !self.context.has_loopback() {
                 return;
             }
             while let Some(message) = self.context.pop_loopback() {
@@ -259,19 +278,25 @@ impl ShardThread {
     }
 
     /// Rolls back at once, so that no action ever builds on what this thread already knows to be lost.
+    #[inline]
     pub(super) fn spread_cuts(&mut self) {
+        if !self.context.fates.succeeded.is_empty() {
+            self.spread_new_cuts();
+        }
+    }
+
+    #[cold]
+    fn spread_new_cuts(&mut self) {
         let context = &mut self.context;
         let shards = std::mem::take(&mut context.fates.succeeded);
-        if !shards.is_empty() {
-            for &shard in &shards {
-                self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.follow_consensus(context));
-            }
-            self.replicas.for_each_leader(context, |leader, context| {
-                leader.learn_cuts(&shards, context);
-                true
-            });
-            self.clients.send_again_to(&shards, context);
+        for &shard in &shards {
+            self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.follow_consensus(context));
         }
+        self.replicas.for_each_leader(context, |leader, context| {
+            leader.learn_cuts(&shards, context);
+            true
+        });
+        self.clients.send_again_to(&shards, context);
     }
 
     fn is_seal_due(&mut self) -> bool {

@@ -46,7 +46,9 @@ impl Replica {
         // A panic around a handler must not leave the reads of other shards to unwind.
         let done = door::enter(|| work(leader, context)).inspect_err(|_| drop(context.store.take_cold_keys()));
         let done = done.map_err(|panic| context.store.reject(self.shard, format!("its leader {}", panic.reason())));
-        self.stop_if_rejected(context);
+        if context.store.has_failed() {
+            self.stop_if_rejected(context);
+        }
         done.ok()
     }
 
@@ -63,6 +65,7 @@ impl Replica {
         self.stop_if_rejected(context);
     }
 
+    #[cold]
     pub fn stop_if_rejected(&mut self, context: &mut Context) {
         let Some(reason) = context.store.rejection_of(self.shard).map(String::from) else { return };
         let has_led = self.consensus.is_leader() && self.led == self.consensus.term();

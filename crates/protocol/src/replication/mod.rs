@@ -296,7 +296,9 @@ impl Replica {
         self.write_and_send(flushes, context);
         self.follow_consensus(context);
         self.apply_committed(context);
-        self.tend_rescues(context);
+        if self.rescue.is_some() || !self.pending_fences.is_empty() {
+            self.tend_rescues(context);
+        }
         self.checkpoints.save_once_committed(&self.consensus, context);
         self.serve_pulls(context);
         self.stop_working_if_held_back(context);

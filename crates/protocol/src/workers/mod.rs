@@ -114,6 +114,12 @@ impl Workers {
         self.notices.push_back(Notice::NewWorker);
     }
 
+    /// If not, [`next_notice`](Self::next_notice) would do nothing.
+    #[inline]
+    pub fn may_have_notices(&self) -> bool {
+        self.now >= self.deadline() || self.has_more_room || !self.notices.is_empty()
+    }
+
     /// Does what is due, and gives the next thing to tell a leader. Call it until it gives nothing.
     pub fn next_notice(&mut self) -> Option<Notice> {
         if self.now >= self.deadline() {
@@ -142,6 +148,12 @@ impl Workers {
     /// When [`next_notice`](Self::next_notice) next has something to do, if nothing arrives.
     pub fn deadline(&self) -> Micros {
         if self.connections.is_empty() && self.requests.is_empty() { Micros::MAX } else { self.next_check }
+    }
+
+    /// If not, [`drain_into`](Self::drain_into) would do nothing.
+    #[inline]
+    pub fn may_have_outputs(&self) -> bool {
+        !(self.connections.is_empty() && self.closed.is_empty())
     }
 
     /// Ends a turn, with one output for each connection that has something to send.

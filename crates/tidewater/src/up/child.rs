@@ -44,7 +44,17 @@ pub struct Child {
 impl Child {
     pub fn node(name: String, command: Vec<String>) -> Child {
         let (pid, start_at, is_companion, shares_addresses, process, backoff) = Default::default();
-        Child { name, command, pid, start_at, is_companion, shares_addresses, process, started: Instant::now(), backoff }
+        Child {
+            name,
+            command,
+            pid,
+            start_at,
+            is_companion,
+            shares_addresses,
+            process,
+            started: Instant::now(),
+            backoff,
+        }
     }
 
     pub fn sharing_addresses(self, shares_addresses: bool) -> Child {

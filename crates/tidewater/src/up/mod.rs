@@ -184,7 +184,9 @@ impl Up {
             self.folder.path().display()
         ));
         if shares_addresses {
-            say(format_args!("this host is crowded and only it can reach the nodes, so they run without ASLR, for speed"));
+            say(format_args!(
+                "this host is crowded and only it can reach the nodes, so they run without ASLR, for speed"
+            ));
         }
         zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));
         let ignored = self.cluster_file.iter().flat_map(|file| file.ignored_lines(&self.plan.shape()));

@@ -95,7 +95,9 @@ impl Consensus {
         if !self.has_ready() {
             return (now, false);
         }
-        self.take_entries();
+        if !self.raw.raft.raft_log.unstable.entries.is_empty() {
+            self.take_entries();
+        }
         self.take_messages(&mut now);
         if let Some(first) = self.unsent.take().filter(|_| self.is_leader()) {
             self.send_proposed(first, &mut now);
@@ -110,7 +112,9 @@ impl Consensus {
         match self.unflushed.back_mut() {
             Some(last) => {
                 last.owed = self.owed.take().map(|owed| owed.replacing(last.owed)).or(last.owed);
-                last.after_flush.append(&mut self.deferred);
+                if !self.deferred.is_empty() {
+                    last.after_flush.append(&mut self.deferred);
+                }
             }
             None => {
                 now.extend(self.owed.take().map(AfterFlush::Acknowledge).into_iter().chain(self.deferred.drain(..)))
@@ -120,6 +124,7 @@ impl Consensus {
     }
 
     /// Moves the entries that the library has added, or put in others' places, to the log.
+    #[cold]
     fn take_entries(&mut self) {
         let raft_log = &mut self.raw.raft.raft_log;
         let entries: Vec<Entry> = raft_log.unstable_entries().iter().cloned().map(from_raft_entry).collect();
@@ -134,10 +139,15 @@ impl Consensus {
         entries.into_iter().for_each(|entry| raft_log.store.log.append(entry));
     }
 
+    #[inline]
     fn take_messages(&mut self, now: &mut FollowUps) {
-        if self.raw.raft.msgs.is_empty() {
-            return;
+        if !self.raw.raft.msgs.is_empty() {
+            self.take_librarys_messages(now);
         }
+    }
+
+    #[inline(never)]
+    fn take_librarys_messages(&mut self, now: &mut FollowUps) {
         let is_leader = self.is_leader();
         for (to, mut message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
             if message.kind == RaftKind::Vote {

@@ -15,6 +15,13 @@ use crate::{
 #[derive(Default)]
 pub struct PendingFences(Vec<(Fence, EntryId)>);
 
+impl PendingFences {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl Replica {
     pub(in crate::replication) fn take_fence(&mut self, fence: Fence, context: &mut Context) {
         if let Some(leader) = self.consensus.other_leader().filter(|_| fence.may_forward) {

@@ -118,6 +118,7 @@ impl Replica {
     }
 
     /// Sends the fences and the answers that are due.
+    #[cold]
     pub(super) fn tend_rescues(&mut self, context: &mut Context) {
         if let Some(rescue) = &mut self.rescue {
             match self.consensus.is_leader() && self.consensus.term() == rescue.incarnation {

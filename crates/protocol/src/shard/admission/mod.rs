@@ -130,6 +130,11 @@ impl Admission {
         self.idle_starts += 1;
     }
 
+    #[inline]
+    pub fn has_waiters(&self) -> bool {
+        self.queue.has_lines()
+    }
+
     /// Someone for whom there is room now.
     pub fn next_waiter(&mut self, now: Micros) -> Option<Waiter> {
         // One free permit must not let in a whole queue of runs that sleep for a moment, and then all need one.

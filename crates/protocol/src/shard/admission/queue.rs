@@ -71,6 +71,11 @@ impl Queue {
         self.lines.entry(lane).or_default().insert(rank, Box::new(waiter));
     }
 
+    #[inline]
+    pub fn has_lines(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
     /// The next lane that someone waits for.
     pub fn next_lane(&self, after: Option<LaneId>) -> Option<LaneId> {
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);

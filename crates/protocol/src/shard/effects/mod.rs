@@ -220,6 +220,11 @@ impl Effects {
         self.rooms.waiting_runs()
     }
 
+    #[inline]
+    pub fn has_backlog(&self) -> bool {
+        self.rooms.has_backlog()
+    }
+
     /// A step that need wait no longer.
     pub fn next_from_backlog(&mut self, shard: ShardId, context: &mut Context) -> Option<Box<Handoff>> {
         self.rooms.next_due(shard, context)

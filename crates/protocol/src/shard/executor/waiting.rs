@@ -136,6 +136,11 @@ impl Executor {
         self.barrier.review(fates);
     }
 
+    #[inline]
+    pub fn has_released(&self) -> bool {
+        self.barrier.has_released()
+    }
+
     /// The waits that are over, each with its tag's fate.
     pub fn take_released(&mut self) -> Released<Then> {
         let released = self.barrier.take_released();

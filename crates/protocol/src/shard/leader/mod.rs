@@ -147,15 +147,34 @@ impl Leader {
         self.workflows.begin_turn(context);
         self.backup.resume(context);
         self.executor.hurry_if_due(context.now);
+        if !self.split.is_at_rest() {
+            self.resume_split(context);
+        }
+        self.workflows.note_open_slots(self.split.open_slots(), context.now);
+
+        let has_released = self.executor.has_released();
+        if has_released {
+            self.pass_released(context);
+        }
+        let has_worked = self.work_off_queues(context);
+        if self.executor.is_crowded(context) {
+            self.sweep_and_ask(context);
+        }
+        has_released || has_worked
+    }
+
+    #[cold]
+    fn resume_split(&mut self, context: &mut Context) {
         if self.split.has_rows_to_walk() {
             self.split.use_turn(self.takes_work(context), &mut self.executor, context);
         }
         self.split.resume(&mut self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held.usual);
-        self.workflows.note_open_slots(self.split.open_slots(), context.now);
+    }
 
+    #[inline(never)]
+    fn pass_released(&mut self, context: &mut Context) {
         let released = self.executor.take_released();
-        let mut has_worked = released.iter().next().is_some();
         if released.iter().any(Then::reads_again) {
             self.workflows.sweep(&mut self.executor, context);
         }
@@ -163,11 +182,6 @@ impl Leader {
         for (then, fate) in released.with_fates() {
             self.pass_barrier(then, fate == Fate::Durable, context);
         }
-        has_worked |= self.work_off_queues(context);
-        if self.executor.is_crowded(context) {
-            self.sweep_and_ask(context);
-        }
-        has_worked
     }
 
     /// More of these shards is known durable. Says whether that ended any wait.

@@ -1,29 +1,42 @@
 //! The work that waits in a leader for room in a turn, or in its log.
 
 use super::Leader;
-use crate::context::Context;
+use crate::context::{Context, Environment};
 
-/// Each does one piece of its queue's work, and says whether there was one.
-const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 7] = [
-    Leader::take_from_workers,
-    Leader::begin_a_call,
-    Leader::take_held_work,
-    Leader::ring_an_alarm,
-    Leader::replay_a_run,
-    Leader::admit_a_waiter,
-    Leader::tend_a_sleeper,
+struct WorkQueue {
+    /// It may err towards yes, and must cost only a look at a length or two. Most turns find every queue empty.
+    may_have_work: fn(&mut Leader, &Environment) -> bool,
+    /// Does one piece of the work, and says whether there was one.
+    work: fn(&mut Leader, &mut Context) -> bool,
+}
+
+const QUEUES: [WorkQueue; 7] = [
+    WorkQueue { may_have_work: |it, _| it.executor.has_work_from_workers(), work: Leader::take_from_workers },
+    WorkQueue { may_have_work: |it, _| it.effects.has_backlog(), work: Leader::begin_a_call },
+    WorkQueue { may_have_work: |it, _| it.holds_work(), work: Leader::take_held_work },
+    WorkQueue { may_have_work: |it, env| it.workflows.may_have_alarms(env), work: Leader::ring_an_alarm },
+    WorkQueue { may_have_work: |it, _| it.workflows.has_runs_to_replay(), work: Leader::replay_a_run },
+    WorkQueue { may_have_work: |it, _| it.workflows.has_waiters(), work: Leader::admit_a_waiter },
+    WorkQueue { may_have_work: |it, _| it.workflows.may_have_sleepers(), work: Leader::tend_a_sleeper },
 ];
 
 impl Leader {
-    /// Says whether there was any work. A queue that uses up the room goes last the next time, so that one which is
-    /// never empty cannot starve the others.
+    /// Says whether there was any work.
+    #[inline]
     pub(super) fn work_off_queues(&mut self, context: &mut Context) -> bool {
+        let may_have_any = QUEUES.iter().fold(false, |any, queue| any | (queue.may_have_work)(self, context));
+        (may_have_any || self.first_queue > 0) && self.work_off_in_turn(context)
+    }
+
+    /// A queue that uses up the room goes last the next time, so that one which is never empty cannot starve the others.
+    #[inline(never)]
+    fn work_off_in_turn(&mut self, context: &mut Context) -> bool {
         if !self.takes_work(context) {
             return false;
         }
         let (first, mut has_worked) = (std::mem::take(&mut self.first_queue), false);
         for queue in (first..QUEUES.len()).chain(0..first) {
-            while QUEUES[queue](self, context) {
+            while (QUEUES[queue].work)(self, context) {
                 has_worked = true;
                 if !self.takes_work(context) {
                     self.first_queue = (queue + 1) % QUEUES.len();

@@ -177,6 +177,12 @@ impl Split {
         held.append(&mut self.unblocked);
     }
 
+    /// Whether a turn has nothing to do for it.
+    #[inline]
+    pub fn is_at_rest(&self) -> bool {
+        !self.has_rows_to_walk() && self.released_at.is_none() && self.unblocked.is_empty()
+    }
+
     pub fn has_rows_to_walk(&self) -> bool {
         self.giving.is_some() || self.purging.is_some()
     }

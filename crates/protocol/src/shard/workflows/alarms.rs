@@ -49,6 +49,16 @@ impl Workflows {
         live.into_iter().chain(self.stored_alarms.earliest()).min()
     }
 
+    /// If not, it has done all that [`ring_an_alarm`](Self::ring_an_alarm) would, which is to note the time.
+    #[inline]
+    pub fn may_have_alarms(&mut self, env: &Environment) -> bool {
+        if self.alarms.is_empty() && self.stored_alarms.is_empty() && self.last_wall_time <= env.wall_time() {
+            self.last_wall_time = env.wall_time();
+            return false;
+        }
+        true
+    }
+
     /// Says whether there was work. Timers go first, as many as a tick allows, since runs that ask for the time or a
     /// random number may never stop coming.
     ///

@@ -96,6 +96,11 @@ impl Workflows {
         run.is_none_or(|run| self.catch_up(run, executor, context))
     }
 
+    #[inline]
+    pub fn has_runs_to_replay(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
     /// Says whether there was one. The newest is the likeliest to have a client waiting.
     pub fn replay_one(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
         let newest = self.backlog.last().copied();

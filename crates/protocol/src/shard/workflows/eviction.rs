@@ -21,6 +21,12 @@ use crate::{
 };
 
 impl Workflows {
+    /// Whether any run may be due to be evicted, or to notify one that was.
+    #[inline]
+    pub fn may_have_sleepers(&self) -> bool {
+        self.evictions.has_reviews() || !self.notifications.is_empty()
+    }
+
     /// Looks at the run that has slept longest, and says whether one was due.
     pub fn evict_one(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
         let Some(id) = self.evictions.first_due(context.now) else { return false };

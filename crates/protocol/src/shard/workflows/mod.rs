@@ -306,6 +306,11 @@ impl Workflows {
         self.live.values().filter(|run| !run.progress.phase.has_left())
     }
 
+    #[inline]
+    pub fn has_waiters(&self) -> bool {
+        self.admission.has_waiters() || self.trials.has_waiters()
+    }
+
     /// A request that has waited for admission, and may be looked at again.
     pub fn next_waiter(&mut self, env: &Environment) -> Option<Waiter> {
         self.admission.next_waiter(env.now).or_else(|| self.trials.next_waiter())

@@ -56,6 +56,11 @@ impl Notifications {
         self.recent += usize::from(self.agenda.insert((due, child, doublings)) && doublings < DOUBLINGS);
     }
 
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.agenda.is_empty()
+    }
+
     pub(super) fn take_due(&mut self, now: Micros) -> Option<(Bytes, u8)> {
         self.agenda.first().filter(|(due, ..)| *due <= now)?;
         let (_, child, doublings) = self.agenda.pop_first()?;

@@ -51,6 +51,11 @@ impl Evictions {
         self.due.extend(when.map(|due| (due, id)));
     }
 
+    #[inline]
+    pub fn has_reviews(&self) -> bool {
+        !self.due.is_empty()
+    }
+
     /// The run that has slept longest, if it is time to [`review`](Self::review) it.
     pub fn first_due(&self, now: Micros) -> Option<RunId> {
         self.due.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id)

@@ -111,6 +111,12 @@ impl StoredAlarms {
         self.queues.values().filter_map(|queue| Some(EvictedRun::alarm_in(queue.earliest.keys().next()?)?.1)).min()
     }
 
+    /// Whether the shard is known to have none.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty() && self.unseen.is_none() && self.unchecked.is_none() && self.unchecked_keys.is_empty()
+    }
+
     pub fn may_ring_by(&self, time: WallTime) -> bool {
         let is_drained = |queue: &Queue| queue.earliest.is_empty() && queue.unread.is_some();
         self.unseen.is_some() || self.queues.values().any(is_drained) || self.earliest().is_some_and(|it| it <= time)

@@ -73,6 +73,11 @@ impl Trials {
         self.ended.push_back(waiter);
     }
 
+    #[inline]
+    pub fn has_waiters(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
     /// A start whose trial is over.
     pub fn next_waiter(&mut self) -> Option<Waiter> {
         self.ended.pop_front()

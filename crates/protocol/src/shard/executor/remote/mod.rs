@@ -343,6 +343,11 @@ impl Executor {
         }
     }
 
+    #[inline]
+    pub fn has_work_from_workers(&self) -> bool {
+        !(self.remote.ready.is_empty() && self.remote.due_lines.is_empty())
+    }
+
     /// The next step or query that a worker has returned, or that is to be sent again.
     pub fn next_from_workers(&mut self, context: &mut Context) -> Option<Then> {
         while let Some(number) = self.remote.ready.pop_front() {

@@ -86,6 +86,9 @@ pub struct UpArgs {
     /// Have the nodes log to standard error, and not to files in the folder
     #[arg(long)]
     pub no_log_files: bool,
+    /// Keep the nodes' addresses in memory random, even where many share each core and all listen on loopback
+    #[arg(long)]
+    pub keep_aslr: bool,
     /// Use TLS between nodes and at the ingress even on loopback. Elsewhere it is the default
     #[arg(long)]
     pub tls: bool,

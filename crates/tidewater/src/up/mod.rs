@@ -45,6 +45,7 @@ pub struct Up {
     secret: Secret,
     program: String,
     restarts: bool,
+    keeps_aslr: bool,
     logs: Logs,
     node_arguments: Vec<String>,
     companions: Vec<Child>,
@@ -86,6 +87,7 @@ impl Up {
             secret,
             program: own_path()?.display().to_string(),
             restarts: !args.no_restart,
+            keeps_aslr: args.keep_aslr,
             logs: if args.no_log_files { Logs::StandardError } else { Logs::Files },
             node_arguments: vec![],
             companions: vec![],
@@ -173,7 +175,7 @@ impl Up {
         let companions = self.companions.iter().filter_map(|child| self.plan.companions.get(&child.name).copied());
         let (companions, folder) = (companions.collect(), self.folder.clone());
         let nodes = info.nodes.iter().map(|node| Child::node(node.name.clone(), node.command.clone()));
-        let shares_addresses = shared_addresses::suit(&self.plan);
+        let shares_addresses = !self.keeps_aslr && shared_addresses::suit(&self.plan);
         let nodes = nodes.map(|node| node.sharing_addresses(shares_addresses));
         let workers = info.workers.iter().map(|worker| Child::companion(worker.name.clone(), worker.command.clone()));
         let children = nodes.chain(workers).chain(self.companions).collect();
@@ -185,7 +187,7 @@ impl Up {
         ));
         if shares_addresses {
             say(format_args!(
-                "this host is crowded and only it can reach the nodes, so they run without ASLR, for speed"
+                "on this crowded host the nodes run without ASLR, which is quicker; --keep-aslr keeps it"
             ));
         }
         zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));

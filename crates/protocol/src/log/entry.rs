@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Members;
+use super::{Members, compression::plain_length};
 use crate::{Incarnation, Layout};
 
 /// Ordered as Raft orders logs: the one that ends in the greater id is the better.
@@ -39,7 +39,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
-    /// The state machine's items, encoded one after another.
+    /// The state machine's items, encoded one after another, and perhaps compressed.
     Items(Bytes),
     Members(Box<Members>),
 }
@@ -51,7 +51,8 @@ impl Entry {
         }
     }
 
+    /// As if it were not compressed, so that every bound on a log also bounds the work and the memory of applying it.
     pub fn size(&self) -> usize {
-        size_of::<Entry>() + if let Payload::Items(items) = &self.payload { items.len() } else { 0 }
+        size_of::<Entry>() + if let Payload::Items(items) = &self.payload { plain_length(items) } else { 0 }
     }
 }

@@ -1,6 +1,7 @@
 //! A shard's log: its entries, the [`Members`] that some of them name, their [`quorums`], and the part of the log that
 //! is in memory.
 
+pub(crate) mod compression;
 mod disk_record;
 mod entry;
 mod lineage;

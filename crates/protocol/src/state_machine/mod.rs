@@ -73,7 +73,7 @@ pub use tail::{Tail, Undecided};
 
 use crate::{
     Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, codec, door,
-    log::{Entry, EntryId, Members, Payload},
+    log::{Entry, EntryId, Members, Payload, compression},
     message::IntentId,
     store_reader::StoreReader,
 };
@@ -92,6 +92,8 @@ pub enum Nonsense {
     Undecodable(#[from] codec::DecodeError),
     #[error(transparent)]
     Malformed(#[from] action::Malformed),
+    #[error(transparent)]
+    Inexpansible(#[from] compression::Inexpansible),
     #[error("gives a verdict on an action that is not undecided")]
     StrayVerdict,
     #[error("settles an action that writes about a run, and has none")]
@@ -219,6 +221,8 @@ impl StateMachine {
         match &entry.payload {
             Payload::Members(members) => self.head.members = (**members).clone(),
             Payload::Items(items) => {
+                let expanded = self.head.undecided.expander.expand(items)?;
+                let items = expanded.as_ref().unwrap_or(items);
                 let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
                 let mut rest = &items[..];
                 while let Some((&variant, after)) = rest.split_first() {

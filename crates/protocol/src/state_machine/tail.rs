@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Micros, Point, codec,
+    log::compression::Expander,
     prefetch::{prefetch, prefetch_following, prefetch_lines},
     speculation::Tag,
 };
@@ -101,6 +102,8 @@ pub struct Tail {
     places: VecDeque<Place>,
     undecided_places: usize,
     exceptions: BTreeMap<u64, Exception>,
+    /// For a follower, which holds the actions of a compressed entry in an expanded copy.
+    pub(super) expander: Expander,
 }
 
 #[derive(Debug)]

@@ -63,7 +63,7 @@ pub use self::{
 use crate::{
     Action, Incarnation, Micros, NodeId, Point, ShardId, Trace, codec,
     context::{Context, Environment},
-    log::EntryId,
+    log::{EntryId, compression::Compressor},
     message::{ActionCount, IntentId},
     speculation::{Barrier, Tag},
     state_machine::{Head, Header, Item, PartBuffer, PartWriter, Record, StateMachine},
@@ -74,6 +74,9 @@ pub struct Executor {
     incarnation: Incarnation,
     state_machine: StateMachine,
     open: OpenEntry,
+    /// The number of the open entry's first action.
+    first_open: u64,
+    compressor: Compressor,
     /// For the next step's writes. Kept for its capacity.
     spare_parts: PartBuffer,
     versions: Versions,
@@ -107,8 +110,10 @@ impl Executor {
             shard: state_machine.shard,
             incarnation: last.term,
             large_results: LargeResults::new(&state_machine.head, context.result_bytes.clone()),
+            first_open: state_machine.head.next_number,
             state_machine,
             open: OpenEntry::default(),
+            compressor: Compressor::default(),
             spare_parts: PartBuffer::default(),
             versions,
             barrier: Barrier::default(),
@@ -286,13 +291,16 @@ impl Executor {
         let entry = EntryId { term: self.incarnation, index: self.point().index };
         self.state_machine.close_entry(entry);
         self.open.seal(entry.index);
-        (entry, self.state_machine.head.undecided.seal())
+        let Head { next_number, undecided, .. } = &mut self.state_machine.head;
+        let actions = *next_number - std::mem::replace(&mut self.first_open, *next_number);
+        (entry, self.compressor.compress(undecided.seal(), actions))
     }
 
-    pub fn tick(&mut self, now: Micros) {
+    pub fn tick(&mut self, env: &Environment) {
         self.timeline.tick();
-        self.open.tick(now);
-        self.state_machine.head.dedup_records.release_old_entries(now);
+        self.open.tick(env.now);
+        self.compressor.is_short_of_cpu = env.is_busy();
+        self.state_machine.head.dedup_records.release_old_entries(env.now);
     }
 
     /// The head as a checkpoint would save it once the open entry is sealed, since it reflects that entry already.

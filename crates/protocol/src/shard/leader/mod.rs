@@ -238,7 +238,7 @@ impl Leader {
         self.workflows.tick(&mut self.executor, context);
         self.backup.tick(context.now);
         self.executor.review_lease(context);
-        self.executor.tick(context.now);
+        self.executor.tick(context);
     }
 
     /// Low watermarks go first, so that the steps of runs that are over leave no dedup record when they settle.

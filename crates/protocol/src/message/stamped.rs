@@ -28,6 +28,9 @@ pub struct StampedRecord<'a> {
 }
 
 impl<'a> StampedRecord<'a> {
+    /// For the records that one shard is likely to add to a chain.
+    pub(super) const USUAL_ROOM: usize = 768;
+
     /// Appends the record whose action `write` appends. That must take less than 64 KiB.
     pub fn append(
         records: &mut Vec<u8>,
@@ -35,6 +38,9 @@ impl<'a> StampedRecord<'a> {
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = records.len();
+        if start == 0 {
+            records.reserve(Self::USUAL_ROOM);
+        }
         records.extend_from_slice(&[0; HEADER_BYTES]);
         write(records);
         let length = u16::try_from(records.len() - start - HEADER_BYTES).expect("only small steps are stamped");

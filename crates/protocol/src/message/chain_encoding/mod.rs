@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
 use self::numbers::{LONGEST, Reader, Writer};
-use super::{ActionCount, ChainResult, Handoff, Hop, Hops, Keys, Kin, Return, Tag, Trail};
+use super::{ActionCount, ChainResult, Handoff, Hop, Hops, Keys, Kin, Return, StampedRecord, Tag, Trail};
 use crate::{Failure, HandlerId, Incarnation, Point, RunId, ServiceTag, ShardId};
 
 /// For all of a header but its points and hops.
@@ -23,8 +23,6 @@ const POINT_BYTES: usize = 3 * LONGEST;
 const HOP_BYTES: usize = 8;
 /// A header that may be longer is built on the heap.
 const USUAL_BYTES: usize = 512;
-/// Room for the records that the receiving shard is likely to add.
-const MORE_STAMPED_BYTES: usize = 768;
 
 /// Lends the header that `fill` writes after the trail.
 #[inline(always)]
@@ -111,7 +109,7 @@ fn likely_incarnation<const N: usize>(shard: ShardId, known: [RunId; N]) -> Inca
 fn blank_trail(kin: Option<Box<Kin>>, records: &[u8]) -> Trail {
     let (shard, mut stamped) = (ShardId(0), vec![]);
     if !records.is_empty() {
-        stamped.reserve(records.len() + MORE_STAMPED_BYTES);
+        stamped.reserve(records.len() + StampedRecord::USUAL_ROOM);
         stamped.extend_from_slice(records);
     }
     Trail {

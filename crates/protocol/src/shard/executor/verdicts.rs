@@ -42,6 +42,8 @@ pub struct Sweeps {
     next_question: Micros,
     /// The actions to settle next, in order. Kept for its capacity.
     due: Vec<u64>,
+    /// Those that they built on, and that have yet to be added. Likewise.
+    built_on: BinaryHeap<u64>,
 }
 
 impl Sweeps {
@@ -150,10 +152,9 @@ impl Executor {
     /// A point is dropped from a tag once *someone* knows it durable, so an action can look settled here while one that
     /// it built on does not. That one is settled too, and its writes must land first.
     fn add_dependencies(&mut self) {
-        let (due, tail) = (&mut self.sweeps.due, &self.state_machine.head.undecided);
+        let (Sweeps { due, built_on: next, .. }, tail) = (&mut self.sweeps, &self.state_machine.head.undecided);
         let listed = due.len();
         let is_missing = |number: &u64, due: &[u64]| tail.contains(*number) && due.binary_search(number).is_err();
-        let mut next = BinaryHeap::new();
         due.iter().for_each(|&number| next.extend(tail.at(number).after().filter(|it| is_missing(it, due))));
         // An action builds only on earlier ones, so the copies of a number leave the heap together.
         while let Some(number) = next.pop() {

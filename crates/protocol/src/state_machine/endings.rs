@@ -14,6 +14,7 @@ use crate::{
 };
 
 const SHORT_HISTORY_BYTES: usize = 160;
+const MOST_SPARE_BYTES: usize = 4 << 10;
 /// What the encoding of a [`Line::Sent`](crate::history::Line::Sent) begins with.
 const SENT: u8 = 3;
 
@@ -32,7 +33,8 @@ impl StateMachine {
         [run.start(), run.journal()].into_iter().for_each(prefetch);
         let key = run.key()?;
         let slot = self.label_of_key(key, context)?;
-        let mut row = Vec::with_capacity(ending.len() + run.start().len() + leftovers.len() + SHORT_HISTORY_BYTES);
+        let mut row = std::mem::take(&mut self.rows.spare_row);
+        row.reserve(ending.len() + run.start().len() + leftovers.len() + SHORT_HISTORY_BYTES);
         // Nobody could see the ending until now, however long ago it was logged.
         Ending::append_stamped(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED), &mut row);
         run.append_kept_part(&mut row)?;
@@ -54,6 +56,10 @@ impl StateMachine {
             }
         }
         self.rows.set(key, Some(&row), slot);
+        if row.capacity() <= MOST_SPARE_BYTES {
+            row.clear();
+            self.rows.spare_row = row;
+        }
         Ok(())
     }
 }

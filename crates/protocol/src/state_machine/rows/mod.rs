@@ -47,12 +47,14 @@ pub struct Rows {
     counters: Counters,
     pools: Pools,
     watch: Option<Watch>,
+    /// An empty buffer in which to put a row together. Kept for its capacity.
+    pub(super) spare_row: Vec<u8>,
 }
 
 impl Rows {
     pub fn new(shard: ShardId) -> Rows {
-        let (unsaved, cache, counters, pools, watch) = Default::default();
-        Rows { shard, unsaved, cache, counters, pools, watch }
+        let (unsaved, cache, counters, pools, watch, spare_row) = Default::default();
+        Rows { shard, unsaved, cache, counters, pools, watch, spare_row }
     }
 
     pub(super) fn shard(&self) -> ShardId {

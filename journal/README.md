@@ -23,6 +23,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [edge-limits](edge-limits.md) | Why the ingress and calls miss their budgets, and why a burst's p99 is its backlog |
 | [rows](rows.md) | How an action is logged, held and settled |
 | [cost-by-stage](cost-by-stage.md) | One profile by stage, what a third round of trimming gave, and followers that only log |
+| [cold-predictors](cold-predictors.md) | Why light nodes are slow, what a turn runs, sorting a turn's work, and what stands in the way of each stage's budget |
+| [compressed-entries](compressed-entries.md) | A leader compresses an entry once, for all its replicas |
 | [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |
 | [speculation-bound](speculation-bound.md) | Why late commits still stop a leader, and a patch that bounds them by bytes |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |

@@ -40,3 +40,23 @@ The gateway refused connections for 3 s at 160 checkouts a second. Then `payment
 | mixed workers | 14, 23, 23, 16 | 18, 17, 15 |
 
 Closing none would need a leader to log that it withdraws an intent, and later log another for that step. An incarnation logs only one, and the rules on who may call rest on that.
+
+## CPU at saturation, before release 0.2.0
+
+`skylark load --in-flight 300`, with the cluster, its workers and the load on two cores of a host whose load was over 100. Each process's CPU time over 8 s is divided by the charges in them, so refused checkouts and changes of price are in it.
+These are µs a charge, from three runs of each build by turns, with plain release builds and no msgspec. A service has one step in a checkout.
+
+| | `499d1cdc` | now |
+|---|---|---|
+| mixed: all | 2,072, 1,991, 1,714 | 1,125, 1,375, 1,334 |
+| of that, the nodes | 657, 618, 562 | 349, 414, 414 |
+| the workflow, in Python | 433, 398, 381 | 250, 301, 300 |
+| `fraud`, in Python | 125, 126, 112 | 57, 68, 70 |
+| `cart`, in TypeScript | 51, 55, 41 | 34, 44, 40 |
+| Rust: all | 652, 632, 657 | 438, 412, 492 |
+| of that, the nodes | 479, 467, 482 | 314, 296, 353 |
+| `fraud` | 11, 10, 11 | 7, 7, 8 |
+| linked | | 176, 162, 192 |
+
+Nothing was changed after this, since both profiles are flat. In the nodes, `memmove` has 7% and no other function over 1.4%. In the Python workflow, writing JSON has 7% and no other function over 5%.
+Workers nearly double the nodes' own cost. These runs say nothing of the goals' latencies.

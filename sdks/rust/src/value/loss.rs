@@ -64,12 +64,11 @@ fn compare(given_text: &[u8], kept: &[u8], reading: Reading, exact: Exact) -> Op
 /// The same for any order within each array and object. It spares a value that holds a hash map from being parsed.
 pub(super) fn unordered_hash(text: &[u8]) -> u64 {
     let (mut enclosing, mut sum, mut entry) = (Vec::new(), 0u64, 0);
-    let (mut start, mut in_string, mut bytes) = (0, false, text.iter().enumerate());
+    let (mut start, mut bytes) = (0, text.iter().enumerate());
     while let Some((index, &byte)) = bytes.next() {
         match byte {
-            b'"' => in_string = !in_string,
-            b'\\' => drop(bytes.next()),
-            b',' | b'[' | b']' | b'{' | b'}' if !in_string => {
+            b'"' => drop(bytes.nth(length_of_string(&text[index + 1..]))),
+            b',' | b'[' | b']' | b'{' | b'}' => {
                 entry = xxh3_64_with_seed(text[start..index].trim_ascii(), entry);
                 start = index + 1;
                 (sum, entry) = match byte {
@@ -88,6 +87,18 @@ pub(super) fn unordered_hash(text: &[u8]) -> u64 {
         }
     }
     xxh3_64_with_seed(text[start..].trim_ascii(), entry)
+}
+
+/// The bytes before the quote that closes a string, given all that follows the opening one.
+fn length_of_string(rest: &[u8]) -> usize {
+    let mut length = 0;
+    while let Some(found) = rest.get(length..).and_then(|rest| memchr::memchr2(b'"', b'\\', rest)) {
+        if rest[length + found] == b'"' {
+            return length + found;
+        }
+        length += found + 2;
+    }
+    rest.len()
 }
 
 /// A number that has gone, while a float that it rounds to has appeared. One that the type has turned into anything

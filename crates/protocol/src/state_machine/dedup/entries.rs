@@ -17,7 +17,7 @@ pub struct KeptEntries {
 }
 
 /// Where a record is.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Offset {
     entry: u32,
     start: u32,

@@ -6,7 +6,10 @@
 
 mod entries;
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+};
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
@@ -20,6 +23,8 @@ use crate::{Micros, RunId, SECOND, ShardId, StepId, codec, hash_chains::HashChai
 const LOOK_INTERVAL: Micros = SECOND;
 /// The queue is cleaned when its entries have doubled in size, and grown by this much more.
 const FEW_BYTES: usize = 1 << 20;
+/// Cleaning also drops a record of this size that a newer one has replaced.
+const LARGE_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub struct DedupRecords {
@@ -139,9 +144,22 @@ impl DedupRecords {
     /// Drops what only the queue's order has kept.
     #[cold]
     fn clean(&mut self) {
-        self.queue.retain(|record| !self.watermarks.pass(record.step.run));
+        let replaced = self.replaced_large_records();
+        self.queue.retain(|record| !self.watermarks.pass(record.step.run) && !replaced.contains(&record.at));
         self.entries.keep_only(self.queue.iter().map(|record| record.at));
         self.least_bytes = self.entries.bytes();
+    }
+
+    /// Such as the intents of an agent's calls, each with its whole context, once they have been answered.
+    fn replaced_large_records(&self) -> BTreeSet<Offset> {
+        let (mut latest, mut replaced) = (BTreeMap::new(), BTreeSet::new());
+        for record in self.queue.iter() {
+            replaced.extend(latest.remove(&record.step));
+            if self.entries.get(record.at).len() >= LARGE_BYTES {
+                latest.insert(record.step, record.at);
+            }
+        }
+        replaced
     }
 
     fn drop_leading_entries(&mut self) {
@@ -257,6 +275,20 @@ mod tests {
         }
         (1..3).for_each(|home| records.forget(&LowWatermark::at(run(home, u64::MAX))));
         assert_eq!((records.count(), records.entries.bytes()), (0, 0));
+    }
+
+    #[test]
+    fn large_records_that_have_been_replaced_keep_few_entries() {
+        let step = |position| StepId { run: RunId::first(ShardId(1)), position };
+        let record = |bytes| DedupRecord::<Bytes>::Done { handler: HandlerId(1), outcome: Ok(vec![0; bytes].into()) };
+        let mut records = DedupRecords::default();
+        for (position, bytes) in (0..100).flat_map(|position| [(position, 500_000), (position, 10)]) {
+            let entry = codec::encode(&record(bytes));
+            records.push(step(position), &entry, &entry);
+            assert!(records.entries.bytes() < 4 * FEW_BYTES);
+            assert_eq!(records.encoded(step(position)), Some(&entry[..]));
+        }
+        assert_eq!(records.iter().map(|(_, it)| codec::size(&it)).collect::<Vec<_>>(), [codec::size(&record(10)); 100]);
     }
 
     #[test]

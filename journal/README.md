@@ -144,6 +144,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [idle-ticks](idle-ticks.md) | Which ticks an idle replica can do without |
 | [a-jump-in-an-election](a-jump-in-an-election.md) | Why the winner of a recovery election could wait for weeks |
 | [turns](turns.md) | What a light node's turn costs beside the floor's, the WAL's compression, and a crowded host's scheduling |
+| [light-nodes](light-nodes.md) | 80 nodes row by row against the floor, polling in a crowd, and cores by role, UDP and real-time scheduling, which did not close the gap |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
 | [performance-by-process](performance-by-process.md) | The figures of the shape before that |

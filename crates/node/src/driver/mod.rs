@@ -167,7 +167,7 @@ impl<'host> Driver<'host> {
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
-            Shards::spawn(part, [disk.reader(), disk.reader()], wiring(thread), Rests::new(cores.polls_above()))?;
+            Shards::spawn(part, [disk.reader(), disk.reader()], wiring(thread), Rests::of(cores))?;
         }
         Ok(Driver {
             shards: Shards::start(part, [disk.reader(), disk.reader()], wiring(main), host.poller.registry()?)?,
@@ -178,7 +178,7 @@ impl<'host> Driver<'host> {
             wills: Wills::default(),
             polls: BTreeMap::new(),
             until_saved: UntilSaved::default(),
-            rests: Rests::new(cores.polls_above()),
+            rests: Rests::of(cores),
             warming: Warming::default(),
             logged_bytes: 0,
             log_rate: LogRate::default(),

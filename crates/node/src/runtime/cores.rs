@@ -9,6 +9,8 @@ use crate::Topology;
 const MOST_SHARD_THREADS: usize = 16;
 /// Below this share, a woken thread would mostly interrupt another node's turn.
 const CROWDED_SHARE: f32 = 0.5;
+/// A crowded host with fewer nodes has few cores, which other programs probably want too.
+const CROWD: usize = 16;
 /// From so many nodes on a host, if they have one or two whole cores each, each has a [`Seat`].
 const MANY_NODES: usize = 8;
 const SHARES_WITH_A_SEAT: Range<f32> = 1.0..3.0;
@@ -22,6 +24,8 @@ pub struct Cores {
     /// Whether the host is large for its nodes.
     pub has_spare: bool,
     pub seat: Option<Seat>,
+    /// Whether the shard threads yield to other nodes' for a moment before they sleep.
+    pub polls_in_a_crowd: bool,
 }
 
 /// A node's number among those of its host, which says on which cores its threads take turns while it is busy.
@@ -50,7 +54,9 @@ impl Cores {
             cores: shard_threads.unwrap_or(on_host / nodes),
         });
         let shard_threads = shard_threads.or(seat.map(|seat| seat.cores)).unwrap_or(cores.shard_threads);
-        Cores { shard_threads, seat, ..cores }
+        let is_crowd = cfg!(target_os = "linux") && nodes >= CROWD && cores.share < CROWDED_SHARE;
+        let polls_in_a_crowd = is_crowd && std::env::var_os("TIDEWATER_NO_CROWD_POLLING").is_none();
+        Cores { shard_threads, seat, polls_in_a_crowd, ..cores }
     }
 
     pub fn router(self, node: NodeId, layout: &Layout, runs_workflows: impl Fn(&str) -> bool) -> Router {
@@ -90,7 +96,7 @@ impl Cores {
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
         // Shards are half of a saturated node's work.
         let shard_threads = if cores < 4 { 1 } else { (1 + cores / 2).min(MOST_SHARD_THREADS) };
-        Cores { share, shard_threads, async_threads, has_spare: cores >= 8, seat: None }
+        Cores { share, shard_threads, async_threads, has_spare: cores >= 8, seat: None, polls_in_a_crowd: false }
     }
 }
 

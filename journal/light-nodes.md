@@ -3,12 +3,12 @@
 **Problem.** 80 nodes on 27 cores should take 30,000 checkouts a second with a p99 of 15 ms to the gateway, logging once. They had 37 to 44, and [the floor](floor.md) has 13.7.
 
 **Verdict: the target is missed, and no change of threads, timers or sockets comes near it.** One change is kept: a busy thread in a crowd yields before it sleeps, which read 20.8 / 35.0 ms for about 25 / 44 in one series.
-[The last table](full-size-5.md) times it in whole runs. It gains nothing on real machines, where a node has its cores anyway.
+It gains nothing on real machines, where a node has its cores anyway.
 
 ## How it was measured
 
 One cluster ran at a fixed rate while its variants took turns, about a second each, in rounds that went forwards and backwards. [The patch](light-nodes.patch) has the switches and the script, and applies to `69579926`.
-A figure is the median, over quarters of a second, of the p50 / p99 in ms. **That flatters the p99 of a whole run,** and a variant inherits the queue of the one before. Builds had no link-time optimisation. Every answer was right, and the books were not read.
+A figure is the median, over quarters of a second, of the p50 / p99 in ms. **That flatters the p99 of a whole run,** and a variant inherits the queue of the one before. Builds had no link-time optimisation. Every answer was right, though the worst variants had refusals. The books were not read.
 
 The *small* host had 18 nodes on 6 Xeon cores, beside compilers. The *large* one had 80 nodes on 27 EPYC cores. Neither has hardware counters, so instructions and misses were not counted.
 

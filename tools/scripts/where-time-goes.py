@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
 """Measures the main job in several layouts on this host, and says what the cluster's cores did meanwhile.
 
-usage: where-time-goes.py [--cluster PROGRAM] [ROW...]
+usage: where-time-goes.py [--cluster PROGRAM] [--up=FLAGS] [ROW...]
 
-A line has: the rate, the p50, p90 and p99 to the gateway in ms, requests refused, CPU in µs and writes for a checkout, and MB of memory.
+A line has: the rate, the p50, p90 and p99 to the gateway in ms, requests refused, CPU in µs, writes and KB logged for a checkout, and MB of memory.
 Then come the shares of the cluster's cores in user code, in the kernel, idle and stolen; the busiest thread's share of a core; and
 how long threads waited for a core, over how long they ran. Last are the p50 and p99 of the hops, the flush, replication and the barrier.
 """
 
 import argparse
 import os
+import re
 import subprocess
 import tempfile
 import time
@@ -66,8 +67,9 @@ def watch(cores: list[int], nodes: list[Path], seconds: float) -> str:
     return f"cores={percents} busiest={max(ran, default=0) / span / 1e9:.0%} waits={sum(waited) / max(sum(ran), 1):.2f}"
 
 
-def measure(row: str, cluster: list[str]) -> str:
+def measure(row: str, cluster: list[str], more_flags: str) -> str:
     count, seconds, up, load = ROWS[row]
+    up += f" {more_flags}"
     cores = sorted(os.sched_getaffinity(0))[: count + DRIVER_CORES if count else None]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         command = ["taskset", "-c", ",".join(map(str, cores)), str(Path(__file__).with_name("measure-host")), *cluster, "--up", up]
@@ -84,16 +86,18 @@ def measure(row: str, cluster: list[str]) -> str:
         return lines[-1]
     p90 = next(line.split()[4] for line in lines if line.startswith("request to gateway"))
     phases = ",".join("/".join(line.split()[-2:]) for line in lines if line.startswith("to payment/charge"))
-    costs = f"us={1000 * float(it['cpu_ms']):.0f} writes={it['writes']} mb={it['memory_mb']}"
+    logged = sum(map(float, re.findall(r"bytes_flushed ([\d.]+)", "\n".join(lines))))
+    costs = f"us={1000 * float(it['cpu_ms']):.0f} writes={it['writes']} kb={logged / 1000:.1f} mb={it['memory_mb']}"
     return f"{it['rate']}/s {it['p50']} {p90} {it['p99']} refused={it['refused']} {costs} {shares} {phases} elections={it['elections']} {it['check']}"
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--cluster", help="run the cluster from another build's `skylark`")
+    parser.add_argument("--up", default="", metavar="FLAGS", help="more flags for `skylark up`, in every row")
     parser.add_argument("rows", nargs="*", metavar="ROW", help=f"any of: {', '.join(ROWS)} [default: all]")
     options = parser.parse_args()
     if unknown := set(options.rows) - ROWS.keys():
         parser.error(f"there is no row named {unknown.pop()}")
     for name in options.rows or ROWS:
-        print(name, measure(name, ["--cluster", options.cluster] if options.cluster else []), flush=True)
+        print(name, measure(name, ["--cluster", options.cluster] if options.cluster else [], options.up), flush=True)

@@ -40,6 +40,8 @@ We suspected descriptors, limits on connections and the driver's threads. There 
 | A home that fell behind still got a message for each item, and a copy of all that was unsaved every quarter of a second. | A backlog that only grew. | While an acknowledgement is late, items wait and go together. Resends back off. |
 
 The 5,000 streams above had the batches: one thread carried 250,000 items a second, nearly four times what it can take one by one, and all were read in order. Neither that change nor the backing off was timed alone.
+With all three changes, 10,000 streams of 50 items a second were all read, with a p50 of 21.2 ms and a p99 of 63.7. That is one run on a quiet host, with no link-time optimisation, and it misses the goal of 13 ms.
+At 38 µs an item they take about 20 of the 32 cores. Readers that subscribe, and do not ask for each page, would save the most.
 A fixed number of messages in flight was not built, since it would delay a quick stream's items by up to a flush on a well home.
 
 **Nothing admits items, so a large overload is not clean.** With 500,000 a second on one instance, or on five busy cores, a try was aborted. In the second case the logs showed starved nodes, and leaders that changed.

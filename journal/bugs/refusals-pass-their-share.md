@@ -53,7 +53,8 @@ An overloaded thread has large batches already: it wakes about once for twenty r
 Probably too few connections stay fresh to fill the homes. It would also refuse the repeats of runs that exist, which [the guarantees](../../docs/concepts/guarantees.md) rule out.
 
 The unchanged build passed the whole scenario once on a busy host, with exactly the 70% that its flood demands. A shortened flood collapses to a quarter, with any of these settings, when the check's own clients are short of CPU.
-What would mend it is a refusal for half the price, which means one that is made before the body is read and the home is asked. That too would refuse repeats.
+A siege is worse on several small nodes. In `tools/scripts/measure-faults retry-storm`, six nodes on four cores had three times their highest rate for 10 s, from clients that retry every second. Answers fell to 37% of that rate and stayed there. That is one run, and it was not profiled.
+What would mend the flood is a refusal for half the price, which means one that is made before the body is read and the home is asked. That too would refuse repeats.
 
 ## Test
 

@@ -39,6 +39,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [postgres-steps](postgres-steps.md) | Transactions that take effect once, and why they do not overlap the barrier |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
 | [questions](questions.md) | How a client asks a run, and where the answer is kept |
+| [map](map.md) | How 100,000 items fit in runs of 10,000 lines, and what a low priority is |
+| [serial-workflows](serial-workflows.md) | Where a key's order is kept, and how fast a turn is passed on |
 | [streams](streams.md) | Where a stream's items are kept, and how they reach readers |
 
 ## Speculation

@@ -35,3 +35,5 @@ impl<Input: Value, Output: Value> Step for Elsewhere<Input, Output> {
         self.name
     }
 }
+
+impl<Input: Value, Output: Value> crate::Keyed for Elsewhere<Input, Output> {}

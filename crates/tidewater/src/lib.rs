@@ -68,6 +68,7 @@ pub use tidewater_protocol::{
 };
 pub use tidewater_protocol::{Asked, Question, Stream, emit};
 pub use tidewater_protocol::{Call, FailureClass, PlainFunction, PlainStep};
+pub use tidewater_protocol::{FailedItem, Keyed, MapOptions, Mappable};
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
 
@@ -98,6 +99,14 @@ struct Stopping;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/coding/questions.md")]
 struct Questions;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/batches.md")]
+struct Batches;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/coding/ordering.md")]
+struct Ordering;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/coding/streams.md")]

@@ -20,6 +20,7 @@ from tidewater import (
     Client,
     ClientError,
     Cluster,
+    FailedItem,
     Failure,
     Flow,
     Fork,
@@ -320,6 +321,22 @@ async def single(flow, operation):
     return await run(flow, operation)
 
 
+@flows.workflow(expose=True, signals=[note], serial_by="account")
+async def serial(flow: Flow, event: object) -> object:
+    return await run(flow, event["script"])
+
+
+@bank.step(name="post-one", retry=Retry(attempts=None, first_pause=0.001, longest_pause=0.05))
+async def post_one(name: str) -> object:
+    return await asyncio.to_thread(post, name, 1)
+
+
+def describe_failed(failed: list[FailedItem[object]]) -> list[object]:
+    return [
+        [it.index, it.failure.reason, it.failure.code if isinstance(it.failure, Declined) else None] for it in failed
+    ]
+
+
 @flows.workflow(expose=True, signals=[note])
 async def hold(flow, person: Person) -> Person:
     await flow.signal(note)
@@ -403,6 +420,14 @@ async def run(flow, operation):
             return await flow.step(PLAIN_STEPS[which], name, amount)
         case ["function", which, name, amount]:
             return await PLAIN_STEPS[which](name, amount=amount)
+        case ["map", what, items, concurrency]:
+            return describe_failed(
+                await flow.map(post_one if what == "step" else script, items, concurrency=concurrency)
+            )
+        case ["count", prefix, count, concurrency]:
+            keys_in_turn = itertools.cycle(f"{prefix}-{number}" for number in range(3))
+            work = flow.map(step("store/add"), [1] * count, key=lambda _: next(keys_in_turn), concurrency=concurrency)
+            return describe_failed(await work)
         case ["unless-late", work]:
             with contextlib.suppress(TimeoutError):
                 return await run(flow, work)

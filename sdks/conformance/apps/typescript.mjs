@@ -271,6 +271,13 @@ const run = interpreter({
   chain: buildChain,
   step: (flow, which, name, amount) => flow.step(PLAIN_STEPS[which], name, amount),
   function: (_, which, name, amount) => PLAIN_STEPS[which](name, amount),
+  map: (flow, what, items, concurrency) =>
+    flow.map(what === "step" ? postOne : script, items, { concurrency }).then(describeFailed),
+  count(flow, prefix, count, concurrency) {
+    let number = 0;
+    const key = () => `${prefix}-${number++ % 3}`;
+    return flow.map(step("store/add"), Array(count).fill(1), { key, concurrency }).then(describeFailed);
+  },
   "unless-late": (flow, work) => run(flow, work).catch(only(TimedOut, () => "late")),
   "unless-declined": (flow, work) => run(flow, work).catch(only(Declined, ({ code }) => ({ declined: code }))),
   undo: (flow, name, key, input) => flow.undoWith(step(name), input, { key }) ?? null,
@@ -311,6 +318,14 @@ const script = flows.workflow(
   run,
 );
 flows.workflow("single", { expose: true, signals: [note], limit: { concurrency: 1 } }, run);
+flows.workflow("serial", { expose: true, signals: [note], serialBy: "account" }, (flow, event) =>
+  run(flow, event.script),
+);
+const postOne = bank.step("post-one", { retry: { attempts: Infinity, firstPauseMs: 1, longestPauseMs: 50 } }, (name) =>
+  post(name, 1),
+);
+const describeFailed = (failed) =>
+  failed.map(({ index, failure }) => [index, failure.message, failure instanceof Declined ? failure.code : null]);
 flows.workflow("hold", { expose: true, signals: [note], input: Person, output: Person }, async (flow, person) => {
   await flow.signal(note);
   return person;

@@ -135,6 +135,9 @@ pub struct WorkflowManifest {
     pub questions: BTreeMap<String, QuestionManifest>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub streams: BTreeMap<String, Schema>,
+    /// The field of its input by which it is serial.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial_by: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -43,6 +43,7 @@ tagged! {
         "signal" => Signal { number: u32, flags: Flags, name: Text<'a> },
         "child" => Child { number: u32, flags: Flags, name: Text<'a>, id: Option<Text<'a>>, input: Value<'a> },
         "spawn" => Spawn { number: u32, flags: Flags, name: Text<'a>, id: Option<Text<'a>>, input: Value<'a> },
+        "map" => Map { number: u32, flags: Flags, name: Text<'a>, items: Vec<Value<'a>>, keys: Vec<Text<'a>>, concurrency: u32, retry: Option<Retry>, deadline_ms: Option<u64> },
         "send-signal" => SendSignal { number: u32, flags: Flags, name: Text<'a>, id: Text<'a>, signal: Text<'a>, value: Value<'a> },
         "acquire" => Acquire { number: u32, flags: Flags, name: Text<'a>, key: Text<'a> },
         "compensate" => Compensate { number: u32 },

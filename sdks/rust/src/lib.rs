@@ -29,6 +29,7 @@ pub use application::{
 };
 pub use application::{Call, FailureClass, PlainFunction, PlainStep};
 pub use application::{Envelope, LIMIT_QUEUES, Limit, LimitQueue, Limiter, Permit, RunMessage, View, schedules};
+pub use application::{FailedItem, Keyed, MapOptions, Mappable};
 pub use chain_result::ChainResult;
 pub use labels::Labels;
 pub use outside_call::{CallAnswer, CallKey, OutsideCall, OutsideKind};

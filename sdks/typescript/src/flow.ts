@@ -17,6 +17,7 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
+import { batchOf, type FailedItem, failedItems, type KeyedMapOptions, type MapOptions, type Mappable } from "./map.js";
 import type { PlainStep } from "./plain.js";
 import { Asked, checkQuestion, type Question } from "./questions.js";
 import { Run } from "./run.js";
@@ -91,6 +92,14 @@ interface Shared {
 function wholeMilliseconds(span: number): number {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
   return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
+}
+
+function policyOf(retry: Retry): Json {
+  return {
+    attempts: retry.attempts === Infinity ? ENDLESS : (positive("attempts", retry.attempts) ?? 10),
+    first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
+    longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
+  };
 }
 
 function written(name: string, schema: Schema<unknown> | undefined, input: unknown): Json {
@@ -217,13 +226,7 @@ export class Flow {
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
   chain<In>(input: In, { retry }: { retry?: Retry | undefined } = {}): Chain<In, In> {
     const builtAt = this.#shared.compensations;
-    const policy = !retry
-      ? null
-      : {
-          attempts: retry.attempts === Infinity ? ENDLESS : (positive("attempts", retry.attempts) ?? 10),
-          first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
-          longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
-        };
+    const policy = retry ? policyOf(retry) : null;
     const send: Send = (first, steps, last) =>
       builtAt === this.#shared.compensations
         ? this.#run.open("chain", [this.#flags, first, steps, policy], last.name, last.output)
@@ -317,6 +320,25 @@ export class Flow {
   /** Like `child`, but waits only until the workflow has started, and never cancels it. */
   spawn<In>(workflow: Workflow<In, unknown>, ...rest: NoInfer<ChildInput<In>>): Task<void> {
     return this.#run.open("spawn", this.#childDetails(workflow, rest), workflow.name);
+  }
+
+  /**
+   * Runs a step or a child workflow for each item, at a low priority, and gives the items that have failed, in order. A
+   * failure stops no other item, and outputs are dropped. A handler or an effect needs a `key` for each item.
+   */
+  map<Item>(step: Step<Item, unknown>, items: Iterable<Item>, options: KeyedMapOptions<Item>): Task<FailedItem<Item>[]>;
+  map<Item>(
+    step: Workflow<Item, unknown> | PlainStep<[Item], unknown>,
+    items: Iterable<Item>,
+    options: MapOptions,
+  ): Task<FailedItem<Item>[]>;
+  map<Item>(step: Mappable<Item>, items: Iterable<Item>, options: MapOptions): Task<unknown> {
+    const listed = [...items];
+    const { declared, inputs, keys, retry, deadlineMs } = batchOf(step, listed, options);
+    const values = inputs.map((it) => written(declared.name, declared.input, it));
+    const limits = [retry ? policyOf(retry) : null, deadlineMs ? wholeMilliseconds(deadlineMs) : null];
+    const details = [this.#flags, declared.name, values, keys, positive("concurrency", options.concurrency), ...limits];
+    return this.#run.open<unknown>("map", details, declared.name, undefined, (result) => failedItems(result, listed));
   }
 
   /**

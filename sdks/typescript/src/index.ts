@@ -19,6 +19,7 @@ export type { CallOptions, Chain, ChildOptions, Flow, Retry, Side, StepOptions }
 export type { History, RunEvent, RunFilter, Runs, RunState, RunSummary, StepRecord } from "./history.js";
 export { BadValue, type Integer, type Json } from "./json.js";
 export { withLocalCluster } from "./local.js";
+export type { FailedItem, KeyedMapOptions, MapOptions } from "./map.js";
 export { currentCall, type FunctionOptions, type PlainStep, type PlainStepOptions } from "./plain.js";
 export type { Task } from "./task.js";
 export type { Asked, Question } from "./questions.js";

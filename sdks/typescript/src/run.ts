@@ -20,7 +20,7 @@ import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
 
-const WORK = new Set(["chain", "child", "spawn", "send-signal"]);
+const WORK = new Set(["chain", "child", "map", "spawn", "send-signal"]);
 /** The SDK's own patch. Keeping branches apart changes the order in which their code runs. */
 const SEPARATE_BRANCHES = "tidewater.branches";
 /** Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it. */

@@ -110,6 +110,11 @@ export interface HandlerOptions<In, Out> extends CodeOptions<In, Out> {
 export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
   /** Clients can start it. */
   expose?: boolean;
+  /**
+   * A field of the input, such as `account` or `customer.id`, or `.` for the input itself. The runs that have the same value
+   * there go one at a time, in the order in which their starts were acknowledged.
+   */
+  serialBy?: string;
   /** Those that clients can send it. */
   signals?: readonly Signal<unknown>[];
   /** Those that clients can ask it. */
@@ -370,13 +375,27 @@ export class Service {
   ): Workflow<In, Out>;
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
-    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views", "questions", "streams"]);
+    checkOptions(name, options, [
+      "input",
+      "output",
+      "limit",
+      "expose",
+      "signals",
+      "views",
+      "questions",
+      "streams",
+      "serialBy",
+    ]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
     for (const it of options.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
+    if (!["string", "undefined"].includes(typeof options.serialBy)) {
+      throw new TypeError(`the \`serialBy\` of \`${name}\` names a field of its input, as in \`serialBy: "account"\``);
+    }
+    if (options.serialBy !== undefined) Object.assign(settings, { serial_by: options.serialBy });
     if (options.questions)
       Object.assign(settings, { questions: Object.fromEntries(options.questions.map(describeQuestion)) });
     if (options.streams) Object.assign(settings, { streams: Object.fromEntries(options.streams.map(describeStream)) });

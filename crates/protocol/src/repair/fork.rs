@@ -161,7 +161,8 @@ impl Planner<'_> {
         let is_own = |chain: &&AskedChain| {
             let handler = chain.command.hops[0].handler;
             !self.reread.undos.contains(&chain.position)
-                && (handler == Envelope::STEP || self.build.catalog.service_of(handler) != Some(BUILT_IN_SERVICE))
+                && ([Envelope::STEP, crate::application::MAP_PART.id].contains(&handler)
+                    || self.build.catalog.service_of(handler) != Some(BUILT_IN_SERVICE))
         };
         let own: Vec<_> = self.reread.chains.iter().filter(is_own).collect();
         let last_failure =

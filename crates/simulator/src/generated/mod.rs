@@ -6,10 +6,12 @@ mod accounts;
 mod author;
 mod flows;
 mod interpreter;
+mod maps;
 mod outside;
 mod repairs;
 mod sagas;
 mod script;
+mod serial;
 mod stories;
 mod tills;
 
@@ -23,10 +25,12 @@ pub use self::{
     accounts::GeneratedAccounts,
     flows::GeneratedFlows,
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
+    maps::GeneratedMaps,
     outside::Witness,
     repairs::GeneratedRepairs,
     sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
+    serial::GeneratedOrders,
     stories::GeneratedStories,
     tills::GeneratedTills,
 };

@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::Catalog;
+use super::{
+    Catalog,
+    serial::{ONE_AT_A_TIME, is_order_queue, order_id, order_parts},
+};
 use crate::{HandlerId, MILLISECOND, Micros, SECOND, frames::Limit};
 
 /// Each with its full name, by the hash of that.
@@ -32,14 +35,19 @@ impl Catalog {
     pub fn set_limits_in(&mut self, service: &str, new: &BTreeMap<String, Limit>) {
         let mut all = self.limits.take().map(Arc::unwrap_or_clone).unwrap_or_default();
         all.retain(|_, (name, _)| name.split('/').next() != Some(service));
-        all.extend(
-            new.iter().map(|(name, &limit)| (HandlerId::of(service, name), (format!("{service}/{name}"), limit))),
-        );
+        let id = |name| match order_parts(name) {
+            Some((workflow, _)) => order_id(HandlerId::of(service, workflow)),
+            None => HandlerId::of(service, name),
+        };
+        all.extend(new.iter().map(|(name, &limit)| (id(name), (format!("{service}/{name}"), limit))));
         self.limits = (!all.is_empty()).then(|| Arc::new(all));
     }
 
-    /// Takes `SERVICE/NAME` or `SERVICE/NAME/KEY`.
+    /// Takes `SERVICE/NAME` or `SERVICE/NAME/KEY`. The runs that have queued in order keep to it, whatever a deploy says.
     pub fn limit_of_queue(&self, key: &str) -> Option<Limit> {
+        if is_order_queue(key) {
+            return Some(ONE_AT_A_TIME);
+        }
         let mut parts = key.split('/');
         self.limit_on(HandlerId::of(parts.next()?, parts.next()?))
     }

@@ -6,7 +6,10 @@ use tidewater_worker_protocol::{
     EffectKind, EffectManifest, HandlerManifest, Manifest, ServiceManifest, WorkflowManifest,
 };
 
-use super::{CallLimits, Catalog, Collision, Declaration, Remote, StepKind};
+use super::{
+    CallLimits, Catalog, Collision, Declaration, Remote, StepKind,
+    serial::{check_orders, limits_with_orders, order_parts},
+};
 use crate::{HandlerId, Layout, LayoutError};
 
 /// Why a worker's manifest is refused. Sending it again would not help.
@@ -20,6 +23,8 @@ pub enum ManifestError {
     Linked(String),
     #[error("the cluster knows `{name}` as {known}, and this worker has it as {new}; give the new one another name")]
     OtherKind { name: String, known: &'static str, new: &'static str },
+    #[error("`{workflow}` cannot be serial by `{field}`: {why}")]
+    BadOrder { workflow: String, field: String, why: String },
     #[error(transparent)]
     Collision(#[from] Collision),
     #[error(
@@ -51,7 +56,7 @@ impl Catalog {
         for (service, stored) in layout.manifests.iter().filter(|(service, _)| !self.is_linked_service(service)) {
             let declarations = stored.parts().into_iter().flat_map(|part| declarations(service, part));
             declarations.for_each(|declaration| _ = Arc::make_mut(&mut catalog).redeclare(declaration));
-            let limits = stored.parts().into_iter().flat_map(|part| part.limits.clone()).collect();
+            let limits = stored.parts().into_iter().flat_map(limits_with_orders).collect();
             Arc::make_mut(&mut catalog).set_limits_in(service, &limits);
         }
         if !layout.shared_shards.shards.is_empty() {
@@ -75,7 +80,8 @@ impl Catalog {
             .chain(questions_and_streams)
             .chain(manifest.limits.keys())
             .try_for_each(|name| check_name(name))?;
-        self.set_limits_in(service, &manifest.limits);
+        check_orders(service, manifest)?;
+        self.set_limits_in(service, &limits_with_orders(manifest));
         declarations(service, manifest).try_for_each(|declaration| self.redeclare(declaration))
     }
 
@@ -108,9 +114,19 @@ impl Catalog {
                 }
                 StepKind::Workflow => {
                     let (signals, views, questions, streams) = Default::default();
+                    let serial_by = self.serial_by(HandlerId::of(service, &name)).map(String::from);
                     workflows.insert(
                         name,
-                        WorkflowManifest { input, output, exposed: false, signals, views, questions, streams },
+                        WorkflowManifest {
+                            input,
+                            output,
+                            exposed: false,
+                            signals,
+                            views,
+                            questions,
+                            streams,
+                            serial_by,
+                        },
                     );
                     continue;
                 }
@@ -132,7 +148,8 @@ impl Catalog {
             };
             effects.insert(name, effect);
         }
-        ServiceManifest { shards: None, handlers, effects, workflows, limits: self.limits_in(service) }
+        let limits = self.limits_in(service).into_iter().filter(|(name, _)| order_parts(name).is_none()).collect();
+        ServiceManifest { shards: None, handlers, effects, workflows, limits }
     }
 }
 

@@ -8,6 +8,7 @@ mod kinds;
 mod limits;
 mod manifests;
 mod schemas;
+pub mod serial;
 mod stored;
 mod stray_nulls;
 

@@ -20,6 +20,7 @@ from ._flow import Chain, Flow, Retry
 from ._history import History, RunEvent, RunFilter, Runs, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
+from ._map import FailedItem
 from ._plain import PlainStep, current_call
 from ._questions import Asked, Question
 from ._repairs import Fork, Repaired, Settle
@@ -43,6 +44,7 @@ __all__ = [
     "Counter",
     "Delivery",
     "Elsewhere",
+    "FailedItem",
     "Failure",
     "Flow",
     "Fork",

@@ -6,7 +6,7 @@ import functools
 import hashlib
 import sys
 import uuid
-from collections.abc import Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -16,6 +16,7 @@ from ._ambient import replace_clocks_and_draws
 from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
 from ._groups import watch_groups
 from ._json import BadValue, Codec, Json, LossyValue, text
+from ._map import FailedItem, failed_items, map_details
 from ._questions import Asked, Question, checked_question, take_question
 from ._run import ACCOUNTED_FOR, JOINING, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
@@ -316,6 +317,47 @@ class Flow:
         written = _written(workflow._input, input, workflow.name)
         details = "spawn", workflow.name, id if id is None else text(id), written
         return self._joining(join)._send(self._shared.compensations, self._run.unsent.add(workflow.name), *details)
+
+    @overload
+    def map(
+        self,
+        step: Step[T, Any],
+        items: Iterable[T],
+        *,
+        key: Callable[[T], str],
+        concurrency: int,
+        retry: Retry | None = ...,
+    ) -> Coroutine[Any, Any, list[FailedItem[T]]]: ...
+    @overload
+    def map(
+        self,
+        step: Workflow[T, Any] | Callable[[T], Awaitable[Any]],
+        items: Iterable[T],
+        *,
+        concurrency: int,
+        retry: Retry | None = ...,
+    ) -> Coroutine[Any, Any, list[FailedItem[T]]]: ...
+    def map(
+        self,
+        step: object,
+        items: Iterable[T],
+        *,
+        key: Callable[[T], str] | None = None,
+        concurrency: int,
+        retry: Retry | None = None,
+    ) -> Coroutine[Any, Any, list[FailedItem[T]]]:
+        """Runs a step or a child workflow for each item, at a low priority, and gives the items that have failed.
+
+        At most `concurrency` run at once, up to 1,000. A handler or an effect needs a `key` for each item. A failure
+        stops no other item, and outputs are dropped. Cancelling the wait stops the items that have not begun.
+        """
+        note_made(self._run, sys._getframe(1))
+        listed = list(items)
+        details = map_details(step, listed, key, concurrency, retry and retry._to_wire())
+        return self._await_map(self._shared.compensations, self._run.unsent.add(details[0]), details, listed)
+
+    async def _await_map(self, built_at: int, ticket: int, details: Json, items: list[T]) -> list[FailedItem[T]]:
+        return failed_items(await self._send(built_at, ticket, "map", *details), items)
 
     def _joining(self, join: bool) -> Flow:
         return Flow(self._shared, self._flags | JOINING) if join else self

@@ -531,6 +531,7 @@ class Service:
         questions: Iterable[Question[Any, Any]] = ...,
         streams: Iterable[Stream[Any]] = ...,
         limit: Limit | None = ...,
+        serial_by: str | None = ...,
     ) -> _WorkflowDecorator: ...
     def workflow(
         self,
@@ -544,14 +545,23 @@ class Service:
         questions: Iterable[Question[Any, Any]] = (),
         streams: Iterable[Stream[Any]] = (),
         limit: Limit | None = None,
+        serial_by: str | None = None,
     ) -> Any:
         """Declares `async def name(flow, input)`.
 
         With `expose`, clients can start it. They can send `signals`, ask `questions`, and read `views` and `streams`.
+
+        `serial_by` names a field of the input, such as `account` or `customer.id`, or is `.` for the input itself. The
+        runs that have the same value there go one at a time, in the order in which their starts were acknowledged.
         """
+        if not isinstance(serial_by, str | None):
+            raise TypeError(
+                f'`serial_by` names a field of the input, as in `serial_by="account"`, and is {serial_by!r}'
+            )
+        settings = {"exposed": bool(expose)} | ({} if serial_by is None else {"serial_by": serial_by})
 
         def declare(function: Callable[..., Any]) -> Any:
-            definition = self._declare(Workflow, "workflows", function, name, {"exposed": bool(expose)}, limit)
+            definition = self._declare(Workflow, "workflows", function, name, dict(settings), limit)
             definition.signals.extend(signals)
             for signal in definition.signals:
                 signal._note_read_here()

@@ -6,7 +6,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Flow;
-use crate::codec;
+use crate::{HandlerId, codec};
 
 /// A derived id begins with so much of its parent's, which keeps the ids of a long line of descendants short.
 const BYTES_OF_PARENT: usize = 200;
@@ -29,14 +29,23 @@ impl<'a> ChildId<'a> for Option<&'a str> {
     }
 }
 
-/// What all of one run's derived ids begin with.
+/// What all of one run's derived ids begin with, and that run's workflow.
 #[derive(Clone, Default)]
-pub(super) struct ChildIds(String);
+pub(super) struct ChildIds(String, Option<HandlerId>);
 
 impl ChildIds {
     /// The id that follows so many others.
     pub fn after(&self, count: u32) -> String {
         format!("{}{}", self.0, count + 1)
+    }
+
+    /// What the ids of a map's parts and children have before the index of an item.
+    pub fn of_map(&self, number: u32) -> String {
+        format!("{}map{number}.", self.0)
+    }
+
+    pub fn workflow(&self) -> Option<HandlerId> {
+        self.1
     }
 
     pub fn contains(&self, id: &str) -> bool {
@@ -48,7 +57,7 @@ impl Flow {
     pub(super) fn child_ids(&self) -> ChildIds {
         let (id, generation) = (self.id(), self.exchange().generation);
         let run = xxh3_64(&codec::encode(&(self.shared.workflow.0, id, generation)));
-        ChildIds(format!("{}.{run:016x}.", &id[..id.floor_char_boundary(BYTES_OF_PARENT)]))
+        ChildIds(format!("{}.{run:016x}.", &id[..id.floor_char_boundary(BYTES_OF_PARENT)]), Some(self.shared.workflow))
     }
 
     /// For linked code. A worker leaves this to the node.

@@ -56,6 +56,8 @@ pub(super) struct Shared {
     pub id: String,
     /// In a fork, the id that the code takes for its own.
     pub forked_id: std::cell::OnceCell<Box<str>>,
+    /// The workflow's service, if its code is in Rust.
+    pub service: std::cell::Cell<&'static str>,
     /// It means nothing in a worker.
     home: ShardId,
     /// `None` in a worker.
@@ -124,6 +126,8 @@ pub(super) struct RareState {
     pub cancelled_children: CancelledChildren,
     pub undo_inputs: UndoInputs,
     pub views: BTreeMap<String, Bytes>,
+    /// How many maps have begun.
+    pub maps: u32,
     /// Since the home last took them.
     pub emitted: Vec<super::Emitted>,
 }
@@ -202,6 +206,7 @@ impl Flow {
             workflow,
             id: id.into(),
             forked_id: Default::default(),
+            service: Default::default(),
             home,
             layout,
             exchange: RefCell::default(),

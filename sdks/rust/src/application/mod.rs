@@ -46,6 +46,7 @@ mod retry;
 mod reversals;
 mod route;
 mod sent_values;
+mod serial;
 mod signal;
 mod standing;
 mod standing_marks;
@@ -64,6 +65,8 @@ mod workflow;
 
 pub use answers::{Answer, NewAnswer};
 pub(crate) use branch::Relation;
+pub use built_in::map::{FailedItem, Keyed, MAP_PART, MapOptions, Mappable, Mapped};
+pub use built_in::starts::{START_IN_ORDER, Starts};
 pub use built_in::{
     limits::{Conditions, DISPATCHER, FORFEIT, PERMIT_DEADLOCK, QUEUE_STEP},
     longest_sleep,

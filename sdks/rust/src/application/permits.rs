@@ -32,7 +32,12 @@ use super::{
     route::{InputType, Target},
     wakers::KeptWaker,
 };
-use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Reader};
+use crate::{
+    Catalog, ChainResult, HandlerId,
+    catalog::{Limits, serial::order_id},
+    codec,
+    value::Reader,
+};
 
 /// It leaves room in a row's key and in a dispatcher's id for what goes around it.
 const LONGEST_KEY: usize = 512;
@@ -158,13 +163,31 @@ impl Permits {
 impl Exchange {
     /// The name of the limit that holds for this step or workflow at the run's present position.
     fn limit_on(&mut self, code: HandlerId) -> Option<String> {
+        self.limit_named(code, |name| Ok(name.into())).ok()?
+    }
+
+    /// The same, where `queue` makes the key of the run's queue from the name that is declared.
+    pub(super) fn limit_named(
+        &mut self,
+        code: HandlerId,
+        queue: impl FnOnce(&str) -> Result<String, Failure>,
+    ) -> Result<Option<String>, Failure> {
         if let Some((name, from)) = self.permits.books.as_ref().and_then(|books| books.heeded.get(&code)) {
-            return (*from <= self.next_position).then(|| name.clone());
+            return Ok((*from <= self.next_position).then(|| name.clone()));
         }
-        let name = self.permits.declared.as_ref().filter(|_| !self.patches.is_replaying())?.get(&code)?.0.clone();
-        self.permits.books().heeded.insert(code, (name.clone(), self.next_position));
-        self.patches.add_fresh(Occurrence::Limited { code, name: name.clone(), from: self.next_position });
-        Some(name)
+        let declared = self.permits.declared.as_ref().filter(|_| !self.patches.is_replaying());
+        let name = declared.and_then(|declared| declared.get(&code)).map(|(name, _)| queue(name)).transpose()?;
+        Ok(name.map(|name| self.heed(code, || name)))
+    }
+
+    /// The limit that the journal has for this code. If it has none, `name` gives it, and it holds from the present position.
+    pub(super) fn heed(&mut self, code: HandlerId, name: impl FnOnce() -> String) -> String {
+        let (name, _) = self.permits.books().heeded.entry(code).or_insert_with(|| {
+            let (name, from) = (name(), self.next_position);
+            self.patches.add_fresh(Occurrence::Limited { code, name: name.clone(), from });
+            (name, from)
+        });
+        name.clone()
     }
 }
 
@@ -216,17 +239,22 @@ impl Flow {
     }
 
     pub(super) fn may_need_permit_to_begin(&self) -> bool {
-        self.exchange().permits.may_limit([self.shared.workflow].into_iter())
+        self.exchange().permits.may_limit([self.shared.workflow, order_id(self.shared.workflow)].into_iter())
     }
 
     pub(super) fn limit_on_workflow(&self) -> Option<String> {
         self.exchange().limit_on(self.shared.workflow)
     }
 
-    /// Before a workflow's code first runs.
-    pub(super) async fn permit_to_begin(&self) -> Result<Option<Permit>, Failure> {
-        let Some(limit) = self.limit_on_workflow() else { return Ok(None) };
-        self.wait_to_begin(limit).await
+    /// Before a workflow's code first runs. A run that waits for its key's turn must not use up the workflow's limit.
+    pub(super) async fn permits_to_begin(&self, input: &[u8]) -> Result<Box<[Option<Permit>; 2]>, Failure> {
+        let turn = self.wait_in_order(self.serial_queue(input)?).await?;
+        let permit = match self.limit_on_workflow() {
+            Some(limit) => self.wait_to_begin(limit).await?,
+            None => None,
+        };
+        permit.iter().for_each(Permit::note_begun);
+        Ok(Box::new([permit, turn]))
     }
 
     /// A successor has work in hand, so its code must get to hear of a cancellation, and begins with no permit for that. But one
@@ -281,7 +309,7 @@ impl Flow {
         }
     }
 
-    async fn take_permit(&self, key: String, uses: u32) -> Result<Permit, Failure> {
+    pub(super) async fn take_permit(&self, key: String, uses: u32) -> Result<Permit, Failure> {
         self.check_cancelled()?;
         let position = self.ask_for_ticket(Ticket::new(key, User::Code), uses);
         let permit = Permit { flow: self.clone(), ticket: Some(position) };

@@ -7,7 +7,10 @@ use std::{error::Error, time::Duration};
 
 use futures_util::FutureExt;
 
-use super::{Application, Effect, Failure, Flow, Idempotent, Retry, Step, Unclear, Value, branch::Own, chain::Leg};
+use super::{
+    Application, Effect, Failure, Flow, Idempotent, Mappable, Mapped, Retry, Step, Unclear, Value, branch::Own,
+    chain::Leg,
+};
 use crate::{HandlerId, Outcome, value};
 
 /// Every SDK puts this before the key of a plain step that has an undo.
@@ -70,6 +73,19 @@ impl<Arguments: Value, Output: Value> Step for PlainStep<Arguments, Output> {
 
     fn name_in_service(&self) -> &'static str {
         self.effect.name
+    }
+}
+
+impl<Arguments: Value, Output: Value> Mappable for PlainStep<Arguments, Output> {
+    type Item = Arguments;
+
+    fn mapped(&self) -> Mapped {
+        let Effect { service, name, .. } = self.effect;
+        assert!(
+            self.undo.is_none(),
+            "a map runs no undos, and `{service}/{name}` has one; map a workflow that calls it"
+        );
+        Mapped { names: [service, name], is_child: false, retry: Some(self.retry), deadline: self.deadline }
     }
 }
 
@@ -187,7 +203,11 @@ impl Flow {
             Own { future: chain.into_future() }
         });
         let Some(deadline) = step.deadline else { return Own { future: tries.left_future() } };
-        let late = || Failure::new(format!("`{}` passed its deadline", step.effect.name)).with_class("TimedOut", &());
+        let late = || past_deadline(step.effect.name);
         Own { future: self.timeout(deadline, tries).map(move |result| result?.ok_or_else(late)).right_future() }
     }
+}
+
+pub(super) fn past_deadline(name: &str) -> Failure {
+    Failure::new(format!("`{name}` passed its deadline")).with_class("TimedOut", &())
 }

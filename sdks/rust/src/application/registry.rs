@@ -7,14 +7,14 @@ use bytes::Bytes;
 use tidewater_worker_protocol::{Manifest, SIGNAL_CHECK};
 
 use super::{
-    BUILT_IN_SERVICE, CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, Permit, State,
-    Unclear, Value, Workflow,
+    BUILT_IN_SERVICE, CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, State, Unclear,
+    Value, Workflow,
     failure::{decode, encode, encode_and_drop},
     linked::{BeginWorkflow, CallOutside, Code, EffectCode, RunStep},
     sent_values::decode_sent,
 };
 use crate::{
-    HandlerId, OutsideCall, OutsideKind,
+    HandlerId, Outcome, OutsideCall, OutsideKind,
     access::Refusal,
     catalog::{CallLimits, Catalog, Declaration, StepKind, to_milliseconds},
     door::{self, Guarded},
@@ -142,13 +142,14 @@ impl Application {
     where
         Running: Future<Output = Result<Output, Failure>> + 'static,
     {
+        let service = workflow.service;
         let begin: BeginWorkflow = Box::new(move |flow, input| {
+            flow.shared.service.set(service);
             Box::pin(async move {
-                let permit = match flow.may_need_permit_to_begin() {
-                    true => Box::pin(flow.permit_to_begin()).await?,
+                let _permits = match flow.may_need_permit_to_begin() {
+                    true => Some(Box::pin(flow.permits_to_begin(&input)).await?),
                     false => None,
                 };
-                permit.iter().for_each(Permit::note_begun);
                 let returned = {
                     let code = pin!(Guarded::new(code(flow.clone(), decode_workflow_input(&input, &flow)?)));
                     flow.within_limits(code).await
@@ -194,6 +195,25 @@ impl Application {
         });
         let declaration = Declaration::new(BUILT_IN_SERVICE, name, StepKind::Handler);
         self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Handler(run, Default::default()))
+    }
+
+    /// A workflow of the runtime's own, which reads and writes its JSON itself.
+    pub(super) fn built_in_workflow<Input: Value, Output, Running: Future<Output = Outcome> + 'static>(
+        self,
+        workflow: &Workflow<Input, Output>,
+        code: fn(Flow, Bytes) -> Running,
+    ) -> Self {
+        let begin: BeginWorkflow = Box::new(move |flow, input| {
+            Box::pin(async move {
+                let returned = {
+                    let code = pin!(Guarded::new(code(flow.clone(), input)));
+                    flow.within_limits(code).await
+                };
+                flow.conclude(returned.map(|output| output.map(Ok))).await
+            })
+        });
+        let declaration = Declaration::new(BUILT_IN_SERVICE, workflow.name, StepKind::Workflow);
+        self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Workflow(begin))
     }
 
     /// Adds the handler that says why a signal cannot be read, if it cannot.

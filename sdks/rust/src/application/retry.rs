@@ -1,6 +1,8 @@
 //! Trying a step again after a refusal that may pass, without repeating the steps that succeeded.
 
-use std::{cell::Cell, future::poll_fn, iter::successors, pin::pin, rc::Rc, task::Poll, time::Duration};
+use std::{
+    cell::Cell, future::poll_fn, iter::successors, num::NonZeroU32, pin::pin, rc::Rc, task::Poll, time::Duration,
+};
 
 use super::{
     Failure, Flow, Relation,
@@ -11,7 +13,7 @@ use super::{
     gate::Try,
     losers::Unheard,
 };
-use crate::{ChainResult, Outcome};
+use crate::{ChainResult, Outcome, catalog::to_milliseconds, frames};
 
 /// A patch of the runtime's own. A journal from an earlier build may hold an attempt that was begun again.
 const RETRIES_GO_ON: &str = "tidewater: retries go on";
@@ -33,11 +35,27 @@ impl Default for Retry {
     }
 }
 
+#[doc(hidden)]
+impl From<frames::Retry> for Retry {
+    fn from(retry: frames::Retry) -> Retry {
+        let [first_pause, longest_pause] = [retry.first_pause_ms, retry.longest_pause_ms].map(Duration::from_millis);
+        Retry { attempts: retry.attempts.get(), first_pause, longest_pause }
+    }
+}
+
 impl Retry {
     /// Tries until the step succeeds, fails for good, or the run is cancelled. A step's refusals never fill the journal: once
     /// that is long, the step is tried again with the same input, and the closure is not called for it.
     pub fn forever() -> Retry {
         Retry { attempts: u32::MAX, ..Retry::default() }
+    }
+
+    pub(super) fn to_frame(self) -> frames::Retry {
+        frames::Retry {
+            attempts: NonZeroU32::new(self.attempts).unwrap_or(NonZeroU32::MIN),
+            first_pause_ms: to_milliseconds(self.first_pause),
+            longest_pause_ms: to_milliseconds(self.longest_pause),
+        }
     }
 
     pub(super) fn is_endless(&self) -> bool {

@@ -1,7 +1,10 @@
 //! The work that waits in a leader for room in a turn, or in its log.
 
 use super::Leader;
-use crate::context::{Context, Environment};
+use crate::{
+    context::{Context, Environment},
+    shard::workflows::Paced,
+};
 
 struct WorkQueue {
     /// It may err towards yes, and must cost only a look at a length or two. Most turns find every queue empty.
@@ -10,7 +13,7 @@ struct WorkQueue {
     work: fn(&mut Leader, &mut Context) -> bool,
 }
 
-const QUEUES: [WorkQueue; 7] = [
+const QUEUES: [WorkQueue; 8] = [
     WorkQueue { may_have_work: |it, _| it.executor.has_work_from_workers(), work: Leader::take_from_workers },
     WorkQueue { may_have_work: |it, _| it.effects.has_backlog(), work: Leader::begin_a_call },
     WorkQueue { may_have_work: |it, _| it.holds_work(), work: Leader::take_held_work },
@@ -18,6 +21,7 @@ const QUEUES: [WorkQueue; 7] = [
     WorkQueue { may_have_work: |it, _| it.workflows.has_runs_to_replay(), work: Leader::replay_a_run },
     WorkQueue { may_have_work: |it, _| it.workflows.has_waiters(), work: Leader::admit_a_waiter },
     WorkQueue { may_have_work: |it, _| it.workflows.may_have_sleepers(), work: Leader::tend_a_sleeper },
+    WorkQueue { may_have_work: |it, _| it.workflows.has_paced_work(), work: Leader::take_paced_work },
 ];
 
 impl Leader {
@@ -76,6 +80,14 @@ impl Leader {
     fn tend_a_sleeper(&mut self, context: &mut Context) -> bool {
         self.workflows.notify_subscribers(&self.executor, context)
             || self.workflows.evict_one(self.split.open_slots(), &mut self.executor, context)
+    }
+
+    fn take_paced_work(&mut self, context: &mut Context) -> bool {
+        let Some(paced) = self.workflows.take_paced_work(&mut self.executor, context) else { return false };
+        if let Paced::Start(chain) = paced {
+            self.run_step(chain, context);
+        }
+        true
     }
 
     fn replay_a_run(&mut self, context: &mut Context) -> bool {

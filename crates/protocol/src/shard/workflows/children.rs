@@ -13,11 +13,12 @@ use super::{
     deadlock::{report_any_cycle, report_any_permit_deadlock},
     holders::ask_about_last_joiner,
     notifications::Publisher,
+    serial::Unacknowledged,
     sleepers::log,
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, RunId, ShardId, StepId,
-    application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
+    application::{ChildStep, KEY_BYTES, MAP_PART, Occurrence, Purpose},
     backup::Terms,
     codec,
     context::Context,
@@ -320,6 +321,8 @@ impl Workflows {
             let why = "has been removed by a deploy, so its schedule waits until it is back".into();
             return report_refusal(self.shard, &chain, why, context);
         }
+        let is_paced = next_hop(&chain).handler == MAP_PART.id && request.purpose == Purpose::AwaitEnd;
+        let Some(chain) = (if is_paced { self.pacing.hold_start(chain, context) } else { Some(chain) }) else { return };
         let tier = match self.admit_child(&chain.trail, request.purpose, context) {
             Ok(Some(tier)) => tier,
             // A cancellation is sent again often.
@@ -392,7 +395,9 @@ impl Workflows {
             progress.unannounced = true;
             self.occur(id, Occurrence::Cancelled { by: Some(chain.step()) }, executor, context);
         }
-        if purpose != Purpose::AwaitEnd {
+        if purpose == Purpose::Start && self.lacks_place(id, context) {
+            return self.hold_for_place(id, Unacknowledged::Spawn(chain));
+        } else if purpose != Purpose::AwaitEnd {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
         }
         let child = &self.live[&id];
@@ -432,7 +437,7 @@ impl Workflows {
         }
     }
 
-    fn answer_parent(
+    pub(super) fn answer_parent(
         &mut self,
         id: RunId,
         mut chain: Box<Handoff>,

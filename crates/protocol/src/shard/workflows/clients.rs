@@ -172,6 +172,9 @@ impl Workflows {
     }
 
     fn join(&mut self, client: ClientId, run: RunId, until: Until, executor: &mut Executor, context: &mut Context) {
+        if until == Until::Accepted && self.is_serial(run, context) && !self.live[&run].progress.phase.has_ended() {
+            return self.acknowledge(run, client, executor, context);
+        }
         let is_unsettled = |start| executor.head().undecided.contains(start);
         let is_start_settled = until == Until::Accepted && !self.live[&run].first_action.is_some_and(is_unsettled);
         if must_wait(client, (until, is_start_settled), executor, context) {

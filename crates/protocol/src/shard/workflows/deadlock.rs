@@ -14,6 +14,7 @@ use super::{Run, sent::Sent};
 use crate::{
     HandlerId, RunId, ShardId,
     application::{ChildStep, PERMIT_DEADLOCK, Purpose, QUEUE_STEP},
+    catalog::serial::is_order_queue,
     codec,
     context::{Context, Environment},
     message::Handoff,
@@ -59,7 +60,8 @@ pub(super) fn first_waiters(step: &Handoff, env: &Environment) -> Vec<RunId> {
 /// A limiter's holder may give its permit back while it awaits a child, so only a workflow's own limit is sure to be a deadlock.
 pub(super) fn asks_for_own_permit(sent: &Sent, workflow: HandlerId, env: &Environment) -> bool {
     let own_limit = || Some(env.catalog.limits()?.get(&workflow)?.0.as_str());
-    sent.command.hops[0].handler == QUEUE_STEP && sent.position == 0 && own_limit() == Some(sent.command.keys.first())
+    let is_own = |queue| own_limit() == Some(queue) || is_order_queue(queue);
+    sent.command.hops[0].handler == QUEUE_STEP && sent.position == 0 && is_own(sent.command.keys.first())
 }
 
 /// For a `step` that waits for the end of `child`. Says whether that is paused in a deadlock of permits.

@@ -20,6 +20,8 @@
 //! - Their streams have [`stream_writes`] and [`stream_reads`].
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - [`repair_orders`] give a run its [`repairs`], and copies of its journal for [`rereading`].
+//! - The start of a [`serial`] workflow is acknowledged only with its place in its key's queue.
+//! - The parts of a map start and get their results at a low priority, by [`pacing`].
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
 //!   and [`tracing`] describes them to the simulator.
@@ -55,6 +57,7 @@ mod messages;
 mod notifications;
 mod open_chains;
 mod orders;
+mod pacing;
 mod phase;
 mod places;
 mod progress;
@@ -76,6 +79,7 @@ mod runs;
 mod search;
 mod sending;
 mod sent;
+mod serial;
 mod shortage;
 mod signal_with_start;
 mod sleeper_checks;
@@ -101,6 +105,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::large_endings::LargeEndings;
 pub use self::notifications::Subscription;
+pub use self::pacing::Paced;
 use self::{
     census::Census,
     child_room::ChildRoom,
@@ -180,6 +185,7 @@ pub struct Workflows {
     resending: Resending,
     recalls: Recalls,
     census: Census,
+    pacing: pacing::Pacing,
     askers: questions::Askers,
     readers: stream_reads::Readers,
     /// Encoded lines of history, for the action that is about to be logged.
@@ -224,6 +230,7 @@ impl Workflows {
             resending: Resending::default(),
             recalls: Recalls::default(),
             census: Census::default(),
+            pacing: Default::default(),
             askers: Default::default(),
             readers: Default::default(),
             history_lines: vec![],
@@ -270,7 +277,9 @@ impl Workflows {
 
     /// Whether no run is in memory, and no timer is near.
     pub fn is_idle(&self, env: &Environment) -> bool {
-        self.live.len() == 0 && !self.stored_alarms.may_ring_by(env.wall_time() + env.settings.election_span())
+        self.live.len() == 0
+            && self.pacing.is_empty()
+            && !self.stored_alarms.may_ring_by(env.wall_time() + env.settings.election_span())
     }
 
     pub fn allow_omitted_ticks(&mut self, ticks: u64) {

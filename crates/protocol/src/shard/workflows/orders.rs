@@ -148,6 +148,11 @@ impl Workflows {
         } else if matches!(request.run_order(), Some(RunOrder::View { .. })) {
             let then = Then::Respond { client, response, request: Some(request) };
             return executor.wait_after_read(self.run(run).progress.tag.clone(), then, context);
+        } else if response == Response::Done
+            && matches!(request.run_order(), Some(RunOrder::Signal { .. } | RunOrder::SignalWithStart { .. }))
+            && self.lacks_place(run, context)
+        {
+            return self.hold_for_place(run, super::serial::Unacknowledged::Client(client, request));
         }
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
@@ -284,11 +289,14 @@ impl Workflows {
     }
 }
 
-/// A schedule's timer may be abandoned, since it stays paused for good if its workflow has left the application.
+/// A schedule's timer may be abandoned, since it stays paused for good if its workflow has left the application. A map's part
+/// is like any child.
 fn would_break_built_in_run(workflow: HandlerId, order: &RunOrder, env: &Environment) -> bool {
     let is_harmful = matches!(order, RunOrder::Cancel | RunOrder::Kill | RunOrder::Settle { .. })
         || (*order == RunOrder::Abandon && workflow != schedules::TIMER.id);
-    is_harmful && env.catalog.service_of(workflow) == Some(BUILT_IN_SERVICE)
+    is_harmful
+        && workflow != crate::application::MAP_PART.id
+        && env.catalog.service_of(workflow) == Some(BUILT_IN_SERVICE)
 }
 
 /// The answer to an order that has been carried out already, or cannot be.

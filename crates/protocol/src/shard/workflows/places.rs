@@ -3,6 +3,7 @@
 use super::Workflows;
 use crate::{
     Micros, RunId,
+    application::MAP_PART,
     context::{Context, Environment},
 };
 
@@ -10,7 +11,11 @@ impl Workflows {
     /// A run that wakes never waits for a place, but it takes one, or work that begins with a wait would have no bound.
     pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
-        if run.place.is_none() && run.is_busy(context) && !self.activations.lacks_worker(id) {
+        if run.place.is_none()
+            && run.is_busy(context)
+            && !self.activations.lacks_worker(id)
+            && run.start.workflow() != MAP_PART.id
+        {
             let place = run.place.insert(self.admission.places.enter(run.progress.hops(context), context));
             place.is_later = run.since < context.now;
             self.admission.note_route(run.start.workflow(), place);

@@ -59,6 +59,8 @@ pub struct RareRunState {
     pub(super) parents: Vec<Handoff>,
     /// The runs that wait for it during its first action, before it has any `parents`.
     pub(super) first_waiters: Vec<RunId>,
+    /// For a serial run that has no place in its queue yet.
+    pub(super) unacknowledged: Vec<super::serial::Unacknowledged>,
     /// For the trace.
     pub(super) started_by: Option<StepId>,
     /// The aim of the last order to resume it. Another copy of that order begins no second replay.

@@ -6,6 +6,7 @@ use std::iter::repeat_n;
 use super::{Run, Workflows, deadlock::first_waiters, phase::Phase, progress::BYTES_OF_A_UNIT};
 use crate::{
     Event, RunId,
+    application::MAP_PART,
     context::Context,
     history::{Line, Standing},
     message::{Handoff, Return},
@@ -71,7 +72,17 @@ impl Workflows {
         self.live.get(&id).into_iter().for_each(prefetch_whole);
     }
 
-    pub fn take_result(&mut self, mut back: Box<Return>, executor: &mut Executor, context: &mut Context) {
+    pub fn take_result(&mut self, back: Box<Return>, executor: &mut Executor, context: &mut Context) {
+        self.receive_result::<true>(back, executor, context);
+    }
+
+    /// With `MAY_HOLD`, the result for a map's part waits for its turn.
+    pub(super) fn receive_result<const MAY_HOLD: bool>(
+        &mut self,
+        mut back: Box<Return>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let Return { trail, result } = &mut *back;
         self.prefetch_run(trail.run);
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
@@ -85,7 +96,9 @@ impl Workflows {
         }
         let Some(run) = self.live.get(&trail.run) else { return };
         run.progress.prefetch();
-        if run.progress.phase.killing().is_some() {
+        if MAY_HOLD && run.start.workflow() == MAP_PART.id {
+            return self.pacing.hold_result(back, context);
+        } else if run.progress.phase.killing().is_some() {
             let calls = trail.kin.take().into_iter().flat_map(|kin| kin.calls);
             self.run(trail.run).progress.stopped_calls.extend(calls);
             return self.recall_returned_chain(trail, result.succeeded, executor, context);
@@ -148,6 +161,9 @@ impl Workflows {
             self.keep_place(id, context)
         } else {
             self.leave_place(id, context)
+        }
+        if !self.run(id).rare.unacknowledged.is_empty() {
+            self.release_unacknowledged(id, executor, context);
         }
         let Run { progress, rare, .. } = self.run(id);
         let announced = !progress.unannounced;

@@ -3,6 +3,7 @@
 mod answers;
 mod body;
 mod event_source;
+mod many_starts;
 mod of_workers;
 mod openapi;
 mod questions;

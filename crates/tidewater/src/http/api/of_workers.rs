@@ -23,6 +23,7 @@ use tidewater_protocol::{
 use super::{
     answers::{self, Answer, Receipt, Segments, WaitOptions, checked},
     body::{Body, Sent},
+    many_starts,
     openapi::Document,
     schedules,
     schema::Schema,
@@ -114,7 +115,7 @@ impl Exposed {
         Manifests { exposed: self, shape: self.client.node().shape() }
     }
 
-    fn catalog(&self) -> Arc<Catalog> {
+    pub fn catalog(&self) -> Arc<Catalog> {
         let (version, (known, catalog)) =
             (self.client.node().shape().layout.version, self.catalog.read().expect("no holder panics").clone());
         if known >= version {
@@ -189,7 +190,8 @@ impl<R: Routes> WithWorkers<R> {
             .route(&format!("{run}/views/{{view}}"), get(view))
             .route(&format!("{QUERIES}{{service}}/{{name}}/{{key}}"), get(query))
             .route_layer(NoParameters::layer())
-            .route(&run, put(start).get(look));
+            .route(&run, put(start).get(look))
+            .merge(many_starts::routes());
         let exposed = Arc::new(Exposed::new(ingress.client.clone()));
         let router = router
             .merge(schedules::routes().merge(waits::routes()).with_state((ingress.token.clone(), exposed.clone())));
@@ -201,7 +203,7 @@ impl<R: Routes> WithWorkers<R> {
     fn owner_of(&self, path: &str) -> Owner {
         let is_of_schedules =
             path.strip_prefix(schedules::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'));
-        if is_of_schedules || path.starts_with(waits::PATH) {
+        if is_of_schedules || path.starts_with(waits::PATH) || path.starts_with(many_starts::PATH) {
             return Owner::Workers;
         }
         let rest = path.strip_prefix(WORKFLOWS).or_else(|| path.strip_prefix(QUERIES));

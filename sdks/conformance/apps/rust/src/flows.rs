@@ -7,7 +7,9 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidewater::{Either, Elsewhere, Failure, Flow, Limit, Limiter, Question, Retry, Signal, View, Workflow};
+use tidewater::{
+    Either, Elsewhere, FailedItem, Failure, Flow, Limit, Limiter, MapOptions, Question, Retry, Signal, View, Workflow,
+};
 
 use crate::{build, misbehave, parts, plain, read, text};
 
@@ -18,6 +20,7 @@ pub static DO: Question<Value, Value> = Question::new("do");
 pub static BLOCK: Question<Host, String> = Question::new("block");
 pub static LINES: tidewater::Stream<Value> = tidewater::Stream::new("lines");
 pub static SINGLE: Workflow<Value, Value> = Workflow::new("flows", "single");
+pub static SERIAL: Workflow<Value, Value> = Workflow::new("flows", "serial");
 pub static KEYS: Limiter = Limiter::new("flows", "keys", Limit::concurrency(1));
 
 #[derive(PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
@@ -29,6 +32,15 @@ type Outcome = Result<Value, Failure>;
 
 pub async fn script(flow: Flow, operation: Value) -> Outcome {
     run(&flow, &operation).await
+}
+
+pub async fn serial(flow: Flow, event: Value) -> Outcome {
+    run(&flow, &event["script"]).await
+}
+
+fn describe_failed(failed: Vec<FailedItem>) -> Value {
+    let code = |failure: &Failure| failure.data_of::<Value>("Declined").map(|data| data["code"].clone());
+    failed.iter().map(|it| json!([it.index, it.failure.reason(), code(&it.failure)])).collect()
 }
 
 fn run<'a>(flow: &'a Flow, operation: &'a Value) -> Pin<Box<dyn Future<Output = Outcome> + 'a>> {
@@ -78,6 +90,21 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("chain", [input, steps, attempts]) => chain(flow, input, read(steps), read(attempts)).await?,
         ("step" | "function", [which, name, amount]) => {
             flow.step(plain::named(text(which)), (read(name), read(amount))).await?
+        }
+        ("map", [what, items, concurrency]) => {
+            let options = MapOptions::concurrency(read(concurrency));
+            describe_failed(if what == "step" {
+                let names = Vec::from_iter(read::<Vec<String>>(items).into_iter().map(|name| (name,)));
+                flow.map(&plain::POST_ONE, &names, options).await?
+            } else {
+                flow.map(&SCRIPT, &read::<Vec<Value>>(items), options).await?
+            })
+        }
+        ("count", [prefix, count, concurrency]) => {
+            let mut keys = (0..3).cycle().map(|number| format!("{}-{number}", text(prefix)));
+            let (key, items) = (|_: &Value| keys.next().expect("a cycle has no end"), vec![json!(1); read(count)]);
+            let options = MapOptions::concurrency(read(concurrency));
+            describe_failed(flow.map_by_key(&step::<Value>("store/add"), &items, key, options).await?)
         }
         ("unless-late", [work]) => run(flow, work)
             .await

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use tidewater::{Application, Flow, Handler, Limit, Program, Table, Workflow, http::Json};
 
-use crate::flows::{KEYS, NOTE, PROGRESS, SCRIPT, SINGLE};
+use crate::flows::{KEYS, NOTE, PROGRESS, SCRIPT, SERIAL, SINGLE};
 
 #[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
 struct Person {
@@ -38,6 +38,7 @@ fn main() -> ExitCode {
     let application = plain::add_to(application);
     let application =
         application.workflow(&SINGLE, flows::script).limit_workflow(&SINGLE, Limit::concurrency(1)).limiter(&KEYS);
+    let application = application.workflow(&SERIAL, flows::serial).serial_by(&SERIAL, "account");
     let program = if build() == "new" { typed::<NewPerson>(application) } else { typed::<Person>(application) };
     program
         .expose(&SCRIPT)
@@ -48,6 +49,8 @@ fn main() -> ExitCode {
         .expose_stream(&SCRIPT, &flows::LINES)
         .expose(&SINGLE)
         .expose_signal(&SINGLE, &NOTE)
+        .expose(&SERIAL)
+        .expose_signal(&SERIAL, &NOTE)
         .expose_query(&store::TOTAL)
         .expose_query(&outside::RECEIPT)
         .main()

@@ -23,6 +23,8 @@ static SOON: Post = Post::new("bank", "post-soon").with_deadline(Duration::from_
 static WATCH: Post = Post::new("bank", "watch");
 static BRIEFLY: Post = Post::new("bank", "watch-briefly").with_time_limit(Duration::from_secs(3));
 
+pub static POST_ONE: PlainStep<(String,), Value> =
+    PlainStep::new("bank", "post-one").with_retry(retry(u32::MAX, 1, 50));
 pub static RECITE: PlainStep<(String,), ()> = PlainStep::new("bank", "recite").with_retry(retry(u32::MAX, 1, 50));
 
 static POSTS: [(&str, &Post); 4] =
@@ -35,6 +37,7 @@ struct Declined {
 }
 
 pub fn add_to(application: Application) -> Application {
+    let application = application.step(&POST_ONE, |name| post(name, 1));
     let application = WATCHES.iter().fold(application, |application, (_, step)| application.step(step, watch));
     POSTS.iter().fold(application.step(&UNPOST, unpost).step(&RECITE, recite), |application, (_, step)| {
         application.step(step, post)

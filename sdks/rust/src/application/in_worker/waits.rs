@@ -9,6 +9,7 @@ use crate::{
     Failure, Flow, MILLISECOND, Outcome, Purpose, Retry, WallTime,
     application::{
         branch::Branch,
+        built_in::map::{Batch, MapSettings},
         compensation::Round,
         retry::RetryScope,
         signal::{Source, TakenSignal},
@@ -215,6 +216,23 @@ impl Flow {
             _ => Command::Child { number, flags, name: name.into(), id: id.map(Into::into), input },
         };
         self.ask_within_attempt(child).await
+    }
+
+    /// As [`run_map`](Self::run_map).
+    pub(in crate::application) async fn ask_for_map(&self, built: Round, map: (&Batch, MapSettings)) -> Outcome {
+        self.prepare_to_ask(built).await?;
+        let (batch, MapSettings { concurrency, retry, deadline_ms }) = map;
+        let command = |number, flags| Command::Map {
+            number,
+            flags,
+            name: batch.step.as_str().into(),
+            items: batch.items.iter().map(|item| value(item)).collect(),
+            keys: batch.keys.iter().map(|key| key.as_str().into()).collect(),
+            concurrency,
+            retry,
+            deadline_ms,
+        };
+        Ok(self.ask_within_attempt(command).await?.1)
     }
 
     pub(in crate::application) async fn ask_to_signal(

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Answer, BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry,
+    application::built_in::map::{Batch, MapSettings},
     frames,
     step_keys::{KeysBuilder, carried_part},
 };
@@ -82,11 +83,28 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Wait {
     Chain(Box<Steps>),
-    Sleep { until_ms: u64 },
+    Sleep {
+        until_ms: u64,
+    },
     Signal(String),
-    Child { hop: Hop, id: String, input: Bytes, purpose: Purpose },
+    Child {
+        hop: Hop,
+        id: String,
+        input: Bytes,
+        purpose: Purpose,
+    },
     Compensate,
-    Acquire { limiter: String, key: String },
+    Acquire {
+        limiter: String,
+        key: String,
+    },
+    /// The hop only names the step. The service is the run's own.
+    Map {
+        hop: Hop,
+        service: String,
+        batch: Arc<Batch>,
+        settings: MapSettings,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +154,9 @@ impl Command {
     fn hops(&self) -> &[Hop] {
         match self {
             Command::Ask(_, Wait::Chain(steps)) => &steps.hops,
-            Command::Ask(_, Wait::Child { hop, .. }) | Command::Undo { hop, .. } => std::slice::from_ref(hop),
+            Command::Ask(_, Wait::Child { hop, .. } | Wait::Map { hop, .. }) | Command::Undo { hop, .. } => {
+                std::slice::from_ref(hop)
+            }
             _ => &[],
         }
     }
@@ -157,6 +177,12 @@ impl Command {
                 (hop, id, purpose) == (hop_again, id_again, purpose_again)
                     && names.is_same_input(hop.handler, input, again)
             }
+            (Command::Ask(_, Wait::Map { hop, batch, .. }), Command::Ask(_, Wait::Map { batch: again, .. })) => {
+                let is_same =
+                    |(first, again): (&Bytes, &Bytes)| first == again || names.is_same_input(hop.handler, first, again);
+                (&batch.step, &batch.keys, batch.items.len()) == (&again.step, &again.keys, again.items.len())
+                    && batch.items.iter().zip(&again.items).all(is_same)
+            }
             (Command::Ask(_, Wait::Sleep { .. }), Command::Ask(_, Wait::Sleep { .. })) => true,
             (Command::Ask(_, first), Command::Ask(_, again)) => first == again,
             (Command::Undo { hop, key, input }, Command::Undo { hop: hop_again, key: key_again, input: again }) => {
@@ -176,6 +202,7 @@ impl Command {
         match self {
             Command::Ask(_, Wait::Chain(_)) => format!("a chain of `{steps}`"),
             Command::Ask(_, Wait::Child { .. }) => format!("a child `{steps}`"),
+            Command::Ask(_, Wait::Map { batch, .. }) => format!("a map of `{steps}` over {} items", batch.items.len()),
             Command::Ask(_, Wait::Sleep { until_ms }) => format!("a timer for {until_ms} ms"),
             Command::Ask(_, Wait::Signal(name)) => format!("a wait for {}", crate::Awaitable::Signal(name.clone())),
             Command::Answer { number, answer: Answer::Refused(_) } => format!("the refusal of question {number}"),
@@ -223,6 +250,17 @@ impl<'a> Names<'a> {
                 (number, flags, child(&name, id, input, Purpose::AwaitEnd)?)
             }
             Sent::Spawn { number, flags, name, id, input } => (number, flags, child(&name, id, input, Purpose::Start)?),
+            Sent::Map { number, flags, name, items, keys, concurrency, retry, deadline_ms } => {
+                let is_child = self.catalog.id_of(&name).is_some_and(|id| self.catalog.is_workflow(id));
+                if !keys.is_empty() && (is_child || keys.len() != items.len()) {
+                    return Err(format!("its map of `{:.200}` has keys that fit no items", &*name));
+                }
+                let (items, keys) = (items.into_iter().map(copy).collect(), keys.into_iter().map(|key| key.0.into()));
+                let batch = Arc::new(Batch { step: name.to_string(), is_child, items, keys: keys.collect() });
+                let (hop, settings) =
+                    (self.hop(&name, "", is_child)?.1, MapSettings { concurrency, retry, deadline_ms });
+                (number, flags, Wait::Map { hop, service: String::new(), batch, settings })
+            }
             Sent::SendSignal { number, flags, name, id, signal, value } => {
                 (number, flags, Wait::Chain(self.signal_step((&name, &id), &signal, value)?))
             }

@@ -267,12 +267,16 @@ impl History {
         Ok(())
     }
 
-    /// Gives a child that has no id the next derived one.
+    /// Gives a child that has no id the next derived one, and a map the service for its parts.
     fn resolve(&self, mut command: frames::Command, names: Names, counts: &mut Counts) -> Result<Command, Misfit> {
         if let frames::Command::Child { id, .. } | frames::Command::Spawn { id, .. } = &mut command {
             id.get_or_insert_with(|| frames::Text(self.child_ids.after(counts.derived_children).into()));
         }
-        let command = names.resolve(command, &mut counts.asked)?;
+        let mut command = names.resolve(command, &mut counts.asked)?;
+        if let Command::Ask(_, Wait::Map { service, .. }) = &mut command {
+            let own = self.child_ids.workflow().and_then(|workflow| names.catalog.service_of(workflow));
+            *service = own.ok_or("no worker has brought its workflow yet")?.into();
+        }
         counts.derived_children += u32::from(self.is_derived_child(&command));
         Ok(command)
     }

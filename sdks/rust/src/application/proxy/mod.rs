@@ -61,12 +61,16 @@ impl Execution {
     /// For a workflow whose code is in workers.
     pub fn of_proxy(errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
-            let mut history = Box::new(History::new(input));
+            let mut history = Box::new(History::new(input.clone()));
             history.child_ids = flow.child_ids();
             flow.exchange().history = Some(history);
             Box::pin(async move {
+                let _turn = match flow.serial_queue(&input)? {
+                    queue @ Some(_) => Box::pin(wait_for_turn(&flow, flow.wait_in_order(queue))).await?,
+                    None => None,
+                };
                 let permit = match limit_before_code(&flow).await {
-                    Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
+                    Some(limit) => Box::pin(wait_for_turn(&flow, flow.wait_to_begin(limit))).await?,
                     None => None,
                 };
                 let returned = {
@@ -91,10 +95,13 @@ async fn limit_before_code(flow: &Flow) -> Option<String> {
     .await
 }
 
-/// Holds the first activation back until the run has its workflow's permit.
-async fn wait_for_turn(flow: &Flow, limit: String) -> Result<Option<Permit>, Failure> {
+/// Holds the first activation back until the run has this permit.
+async fn wait_for_turn(
+    flow: &Flow,
+    permit: impl Future<Output = Result<Option<Permit>, Failure>>,
+) -> Result<Option<Permit>, Failure> {
     let first = flow.exchange().history.as_mut().and_then(|history| history.open.take());
-    let permit = flow.wait_to_begin(limit).await?;
+    let permit = permit.await?;
     let exchange = &mut *flow.exchange();
     let first = first.map(|first| Activation { is_cancelled: exchange.inbox.is_cancelled, ..first });
     exchange.history.as_mut().expect("a proxy has a history").open = first;
@@ -339,7 +346,9 @@ impl<'a> Proxy<'a> {
         };
         if let Wait::Signal(name) = wait {
             self.signal_waits.entry(name.clone()).or_default().insert(number);
-        } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty()) || matches!(wait, Wait::Child { .. }) {
+        } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty())
+            || matches!(wait, Wait::Child { .. } | Wait::Map { .. })
+        {
             self.undoable.insert(number);
         }
         let whole = self.history().long_inputs.restore(wait);

@@ -69,7 +69,7 @@ impl Waits {
         let side = Branch::default().fork(number.into(), Relation::Joined, branch::Work::Single);
         let waker = Arc::new(Enqueue(number, self.woken.clone())).into();
         let work = work_of(wait, flow.clone(), || self.permits.entry(number).or_default().clone());
-        let is_step_or_child = matches!(wait, Wait::Chain(_) | Wait::Child { .. });
+        let is_step_or_child = matches!(wait, Wait::Chain(_) | Wait::Child { .. } | Wait::Map { .. });
         self.open.insert(number, Open { work, side, waker, is_step_or_child });
         self.poll(number, flow);
     }
@@ -141,6 +141,13 @@ fn work_of(wait: &Wait, flow: Flow, place_for_permit: impl FnOnce() -> Rc<RefCel
             Box::pin(async move {
                 let (_, output) = flow.run_child(flow.round(), || child, &id, || Ok(input), purpose).await?;
                 Ok(if purpose == Purpose::Start { NULL } else { output })
+            })
+        }
+        Wait::Map { service, batch, settings, .. } => {
+            let (built, number, service, batch, settings) =
+                (flow.round(), flow.next_map(), service.clone(), batch.clone(), *settings);
+            Box::pin(async move {
+                flow.run_map((built, number, &service), (&batch, settings), Reader::of::<serde_json::Value>()).await
             })
         }
         Wait::Acquire { limiter, key } => {

@@ -52,6 +52,10 @@ class Ingress:
             await asyncio.sleep(0.01)
 
 
+def milliseconds_at(part: float, times: list[float]) -> str:
+    return f"{1_000 * sorted(times)[int(part * (len(times) - 1))]:.1f}"
+
+
 async def live_runs(ingress: Ingress, beside: Awaitable[object]) -> str:
     """An open loop, timed from when each run was due."""
 
@@ -65,9 +69,10 @@ async def live_runs(ingress: Ingress, beside: Awaitable[object]) -> str:
         await asyncio.sleep(due - time.monotonic())
         runs.append(asyncio.create_task(pay(due)))
     await other
-    took, times = time.monotonic() - began, sorted(await asyncio.gather(*runs))
-    median, p99, worst = (1_000 * times[int(part * (len(times) - 1))] for part in (0.5, 0.99, 1))
-    return f"{took:.1f} s; live runs: median {median:.1f} ms, p99 {p99:.1f} ms, worst {worst:.0f} ms"
+    took, times = time.monotonic() - began, await asyncio.gather(*runs)
+    median, p99, worst = (milliseconds_at(part, times) for part in (0.5, 0.99, 1))
+    later = milliseconds_at(0.99, times[2 * LIVE_RUNS_A_SECOND :])
+    return f"{took:.1f} s; live runs' median {median} ms, p99 {p99} ({later} after the first 2 s), worst {worst}"
 
 
 async def settle(ingress: Ingress, concurrency: int) -> None:

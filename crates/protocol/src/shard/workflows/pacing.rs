@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use super::Workflows;
 use crate::{
-    Micros, StepId,
+    Catalog, HandlerId, Micros, StepId,
     context::Context,
     message::{Handoff, Return},
     shard::{
@@ -21,8 +21,11 @@ use crate::{
     speculation::{Fate, Point},
 };
 
-/// 4,000 a second on each shard.
+/// 4,000 linked steps a second on each shard.
 const BETWEEN_ITEMS: Micros = 250;
+/// An item takes so many times the tokens if its code is in a worker, and again if it is a child.
+const IN_A_WORKER: Micros = 4;
+const OF_A_CHILD: Micros = 2;
 /// A bucket holds the tokens of so long, which is about one flush.
 const BURST: Micros = 8_000;
 
@@ -122,7 +125,14 @@ impl Workflows {
         if !has_tokens && pacing.last_taken.is_some_and(|point| context.fates.of_point(point) != Fate::Durable) {
             return None;
         }
-        pacing.of_items.take(BETWEEN_ITEMS, now);
+        let code = pacing.results.iter().next().map(|(back, _)| back.result.last);
+        let weight = |is_so: fn(&Catalog, HandlerId) -> bool, times| {
+            if code.is_some_and(|it| is_so(&context.catalog, it)) { times } else { 1 }
+        };
+        pacing.of_items.take(
+            BETWEEN_ITEMS * weight(Catalog::is_remote, IN_A_WORKER) * weight(Catalog::is_workflow, OF_A_CHILD),
+            now,
+        );
         pacing.last_taken = Some(executor.fresh_point(context));
         let Some((mut back, came)) = pacing.results.pop() else { return pacing.take_start(now).map(Paced::Start) };
         // The wait here says nothing of how long chains take.

@@ -393,7 +393,11 @@ impl Flow {
         self.give_back_tickets_kept_for(position);
         if result.last == QUEUE_STEP {
             match result.outcome.clone().and_then(|answer| super::failure::decode(&answer)) {
-                Ok(Answer { is_granted, is_deadlocked, alert, .. }) => {
+                Ok(Answer { is_granted, is_deadlocked, alert, next_in_turn, .. }) => {
+                    if let Some((ticket, next)) = next_in_turn {
+                        let (target, input) = next.step_for(RunMessage::Permit(ticket));
+                        self.send_unawaited(&target, input);
+                    }
                     is_deadlocked.then(|| self.watch_deadlock(position));
                     alert.into_iter().for_each(|alert| self.alert_dispatcher(alert));
                     is_granted.then(|| self.decide_ticket(position, Ok(())));

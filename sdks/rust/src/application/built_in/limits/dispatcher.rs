@@ -42,6 +42,15 @@ pub(super) async fn dispatch(flow: Flow, (): ()) -> Result<(), Failure> {
     }
 }
 
+impl Address {
+    /// The step that takes this message there, and its input.
+    pub(in crate::application) fn step_for(&self, message: RunMessage) -> (Target, bytes::Bytes) {
+        let hop = Hop { handler: DELIVER.id(), shard: self.root, slot: self.slot, service: Default::default() };
+        let target = Target::new(hop, &self.id, InputType::Step(Reader::of::<Envelope>()));
+        (target, Envelope::encode(HandlerId(self.workflow), &self.id, message))
+    }
+}
+
 struct Messages<'a> {
     flow: &'a Flow,
     /// The position of the step that is under way for each ticket, and whether it is a probe.
@@ -53,13 +62,9 @@ struct Messages<'a> {
 impl Messages<'_> {
     fn send(&mut self, ticket: StepId, to: &Address, message: RunMessage) {
         self.under_way.entry(ticket).or_insert_with(|| {
-            let hop = Hop { handler: DELIVER.id(), shard: to.root, slot: to.slot, service: Default::default() };
-            let target = Target::new(hop, &to.id, InputType::Step(Reader::of::<Envelope>()));
             let is_probe = matches!(message, RunMessage::Probe(_));
-            (
-                self.flow.accounted_for().send(&target, Envelope::encode(HandlerId(to.workflow), &to.id, message)),
-                is_probe,
-            )
+            let (target, input) = to.step_for(message);
+            (self.flow.accounted_for().send(&target, input), is_probe)
         });
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::deadlock::PERMIT_DEADLOCK;
 use crate::{
     HandlerId, MILLISECOND, Micros, RunId, SECOND, ShardId, Slot, State, StepId, Table, access::Refusal,
-    application::BUILT_IN_SERVICE, frames::Limit,
+    application::BUILT_IN_SERVICE, catalog::serial::is_order_queue, frames::Limit,
 };
 
 pub(super) const STEP_NAME: &str = "limit";
@@ -90,6 +90,9 @@ pub(in crate::application) struct Answer {
     /// What the step's run must do for the dispatcher.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alert: Option<Alert>,
+    /// The next serial run, which the one that has just released must tell of its turn.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_in_turn: Option<(StepId, Address)>,
     /// For the dispatcher, which ends without it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub work: Option<Work>,
@@ -125,6 +128,9 @@ pub struct LimitQueue {
     next_to_probe: Option<StepId>,
     probes_at: Micros,
     dispatcher: Option<Dispatcher>,
+    /// The run that was to tell this holder of its turn may have been killed first, so the dispatcher tells it too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    perhaps_untold: Option<StepId>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -171,7 +177,10 @@ pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, n
         }
         Operation::Watch(position) => open.refuse_while_deadlocked(StepId { position, ..step }),
         Operation::Begin(position) => open.begin(StepId { position, ..step }),
-        Operation::Release(position) => open.release(StepId { position, ..step }),
+        Operation::Release(position) => {
+            open.release(StepId { position, ..step });
+            answer.next_in_turn = is_order_queue(key).then(|| open.pass_turn_on()).flatten();
+        }
         Operation::Forfeit(ticket) => _ = open.remove(ticket, true),
         Operation::Dispatch { gone, hands_over } => answer.work = open.dispatch(gone, hands_over),
     }
@@ -257,6 +266,21 @@ impl OpenQueue<'_, '_> {
         }
     }
 
+    /// Spares a serial key the three hops to the dispatcher and back. That must be running, to make up for a kill.
+    fn pass_turn_on(&mut self) -> Option<(StepId, Address)> {
+        self.queue.dispatcher.as_ref()?.wakes_at?;
+        let grant = self.grant_to_first()?;
+        self.queue.perhaps_untold = Some(grant.0);
+        Some(grant)
+    }
+
+    fn grant_to_first(&mut self) -> Option<(StepId, Address)> {
+        let id = self.queue.first_waiter?;
+        let mut ticket = self.ticket(id).expect("the list has only tickets that exist");
+        self.try_to_grant(&mut ticket).then(|| self.state.put(&TICKETS, &id.to_text(), &ticket))?;
+        Some((id, ticket.by))
+    }
+
     /// Says whether there was such a ticket.
     fn remove(&mut self, id: StepId, may_have_been_used: bool) -> bool {
         let Some(Ticket { uses, granted_at, previous, next, .. }) = self.ticket(id) else { return false };
@@ -280,19 +304,23 @@ impl OpenQueue<'_, '_> {
 
     fn dispatch(&mut self, gone: Vec<(StepId, bool)>, hands_over: bool) -> Option<Work> {
         gone.into_iter().for_each(|(id, was_told)| _ = self.remove(id, was_told));
-        if hands_over || self.queue.waiters == 0 {
+        let untold = self.queue.perhaps_untold.take().and_then(|id| Some((id, self.ticket(id)?.by)));
+        let is_over = hands_over || self.queue.waiters == 0;
+        if is_over && untold.is_some() {
+            // No turn is passed on until its next step, which ends it.
+            self.queue.dispatcher.iter_mut().for_each(|dispatcher| dispatcher.wakes_at = None);
+            return Some(Work { grants: Vec::from_iter(untold), probes: vec![], pause: 0 });
+        } else if is_over {
             self.queue.dispatcher = None;
             return None;
         }
-        let (mut grants, mut wakes_at) = (vec![], self.now);
+        let (mut grants, mut wakes_at) = (Vec::from_iter(untold), self.now);
         while let Some(id) = self.queue.first_waiter.filter(|_| grants.len() < GRANTS_IN_A_STEP) {
-            let mut ticket = self.ticket(id).expect("the list has only tickets that exist");
-            if !self.try_to_grant(&mut ticket) {
-                wakes_at = self.free_at(ticket.uses).unwrap_or(Micros::MAX);
+            let Some(grant) = self.grant_to_first() else {
+                wakes_at = self.ticket(id).and_then(|ticket| self.free_at(ticket.uses)).unwrap_or(Micros::MAX);
                 break;
-            }
-            self.state.put(&TICKETS, &id.to_text(), &ticket);
-            grants.push((id, ticket.by));
+            };
+            grants.push(grant);
         }
         let probes = if self.queue.probes_at <= self.now { self.choose_probes() } else { vec![] };
         // With nobody waiting it stays a little, so that a queue which often empties does not need a new run each time.

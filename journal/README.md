@@ -110,6 +110,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [names-and-restarts](names-and-restarts.md) | Machines that move, readiness, restarts behind a load balancer, and the Helm chart |
 | [five-replicas](five-replicas.md) | Committing on three of five and recovering with four, and what else assumed three |
 | [failover-at-peak](failover-at-peak.md) | Where a failover's time goes at 30,000 checkouts a second |
+| [faults-at-the-peak](faults-at-the-peak.md) | A kill, an emptied disk, a rolling restart and an overload against their goals, most of which are missed |
 | [zones](zones.md) | Spreading replicas over zones, and gathering leaders in one |
 | [replica-owners](replica-owners.md) | Splitting `Replica` into parts with private state |
 | [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |

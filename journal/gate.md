@@ -84,7 +84,7 @@ In the good run the HTTP threads took 30% of the four cores, for answers and abo
 - **A recovering node still takes 128 requests, and a booting one 256.** Refusing all would turn away a lone client that has no other ingress. The rest now go elsewhere at once, where they were told to wait a second.
 - **A header, and not `Retry-After: 0` or GOAWAY.** A plain client with one ingress would spin on the first, and the operator needs the port that the second closes.
 
-A storm of faults with `--leave-silent` has not been run.
+[A storm of faults](faults-at-the-peak.md) with `--leave-silent` has been run only on four cores.
 
 ## What failed on the way
 

@@ -41,7 +41,9 @@ So it ends the flapping among machines that are alike. **Where one machine is on
 | p99 in ms | 427; 463; 301 | 609; 485; 395 |
 
 - **The p99 rose, by 5 to 43%.** Probably that is because a stall that used to cause an election is now waited out. What is saved is the elections, and with them the rewound checkouts.
-- **The goal of five changes a minute on 80 machines is not shown.** Scaled from 24 nodes, the harsher patterns still give more. Many come in the first seconds, before the nodes know their hosts. Real machines were not run.
+- **The goal of five changes a minute on 80 machines is not shown.** Scaled from 24 nodes, the harsher patterns still give more. Many come in the first seconds, before the nodes know their hosts.
+- **On 80 real machines it is missed: 21 to 32 changes in 36 s,** where there had been 200 to 400 a minute. All were among the eight machines that also ran generators, shared copysets, and lost 10 to 65% of their cores to their hosts by turns.
+  Their shards were handed to and fro, one twice within half a second. A leader that is found slow accepts a successor that is itself on probation. A pause that grows with each handover for slowness might end that, and was not tried.
 - **Stops of under 20 ms move nothing.** A lower threshold was not tried: the hot shard's own long turns look the same, and a move doubles another node's load.
 
 ## Leaders go back

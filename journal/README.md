@@ -41,6 +41,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [questions](questions.md) | How a client asks a run, and where the answer is kept |
 | [map](map.md) | How 100,000 items fit in runs of 10,000 lines, and what a low priority is |
 | [serial-workflows](serial-workflows.md) | Where a key's order is kept, and how fast a turn is passed on |
+| [kafka](kafka.md) | Where the consumer lives, and how a partition's order reaches the runs |
 | [streams](streams.md) | Where a stream's items are kept, and how they reach readers |
 
 ## Speculation

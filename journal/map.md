@@ -29,6 +29,16 @@ One run each. The p99 of live runs, in milliseconds:
 |---|--:|--:|--:|
 | A bucket on results | 13.4; 14.2 | 43 | 352 |
 | Starts go after results, and have a bucket of their own | 13.6; 14.3 | 19.8 | 230 |
+| The parent pauses between its first parts | 10.4; 12.2 | 25.2 | 33 |
 
 The first guess at the 43 ms was the parsing of each part's input for twins, which a map never does. The parts went in lockstep, so fifty began and ended together.
 What was left at 1,000 was one stall of 490 ms, as the parent asked for all its parts in one action.
+The last change does little at 50, so 19.8 and 25.2 are mostly this host's noise. The aim was twice the usual p99, which one of the two met.
+
+| one Python worker, three shards | no map | 50 at once | 1,000 at once | the map takes |
+|---|--:|--:|--:|--:|
+| 4,000 items a second on each shard | 23.8; 28.2 | 242 | 457 | 11 s |
+| 1,000 if the step is in a worker, and the parent's pauses | 23.7; 21.2 | 142 | 210 | 36 s |
+
+**This misses the aim.** Leaving out the first two seconds, in which the worker writes its 100,000 items, the last row has 70 and 200. Where that comes from was not measured.
+One guess is the two cores, and another that each checkpoint saves the parent's decision of some megabytes.

@@ -24,5 +24,7 @@ Three nodes, the load and any worker shared two cores of a host with a load of a
 | runs a second | linked, one shard | linked, three shards | a Python worker, three shards |
 |---|--:|--:|--:|
 | The dispatcher passes each turn on | 2,310; 3,568 | 525; 557 | 291 |
+| A run that ends tells the next itself | 4,613 | 823 | 402 |
 
-A turn is a line of hops, so its rate follows the network, and no core is full. What stands in the way with several shards is that a key's runs have their homes all over them.
+A turn had eight hops, and now has five. The run that tells the next may be killed first, so the dispatcher's next step tells that holder again.
+The aim was 2,000, which only one shard has shown. What stands in the way with several shards is that a key's runs have their homes all over them.

@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from tidewater import Flow, Refused, Retry, Service, State
+from tidewater import Flow, Retry, Service, State
 from tidewater._map import map_details
 from tidewater.testing import Simulation
 
@@ -17,7 +17,7 @@ shop = Service("shop")
 
 
 @shop.handler
-def count(state: State, item: int) -> None: ...
+async def count(state: State, item: int) -> None: ...
 
 
 @shop.step
@@ -68,7 +68,7 @@ def test_a_worker_whose_workflow_is_serial_by_a_missing_field_is_refused() -> No
     async def apply(flow: Flow, event: Event) -> None: ...
 
     server = Path(os.environ["TIDEWATER_BIN"]) / "tidewater"
-    with pytest.raises(Refused, match="has no `acount`; choose among `account`"), Simulation(events, server=server):
+    with pytest.raises(ValueError, match="has no `acount`; choose among `account`"), Simulation(events, server=server):
         pass
 
 

@@ -67,6 +67,11 @@ A saturated main thread misses that cache 15,000 times a checkout, since one ste
 
 So what it gained came from holding work back, which lifts the 2 ms limit of a turn. The followers' threads, which it does not touch, moved by as much in both pairs. We infer that a busy core predicts well, and so fetches its code ahead.
 
+## More shard threads gain nothing
+
+At the highest rate the shard threads are full while a fifth of the cores idle. But three nodes on 27 quiet cores answered 66,900, 63,700 and 63,400 a second with five, six and seven threads each, in one run of 4 s each with no link-time optimisation.
+So five stays. Those with six and seven also lose their reserved cores, which was not timed apart. With five threads a node, on four cores, one profile gave the shard threads 131 µs of 231, with no lock among the large items.
+
 ## By stage
 
 [The last table](full-size-4.md#by-stage) gave 50 µs of the shards' threads to the ingress. The frame that misled it was `run_node<skylark::api::Api>`, whose type argument names the ingress's module. `tools/counts` now ignores type arguments.

@@ -2,7 +2,7 @@
 
 **Problem.** A checkout logged 9.2 KB in three copies, against a goal of 6. [Half of that is steps' outcomes](rows-indexes.md#what-an-entry-holds), which must stay whole.
 
-**A leader now compresses an entry of eight or more small actions with LZ4, unless its node is short of CPU. In the simulator at four shards that leaves 4.2 KB.** A saturated node still logs 9.2, by choice, and so do many light nodes, whose entries have two or three actions.
+**A leader now compresses an entry of eight or more small actions with LZ4, unless its thread is short of CPU. In the simulator at four shards that leaves 4.2 KB.** A saturated thread still logs 9.2, by choice, and so do many light nodes, whose entries have two or three actions.
 
 | option | verdict |
 |---|---|
@@ -36,11 +36,14 @@ We had expected the saved copies and checksums to pay for all of it. They pay fo
 
 ## The rules
 
-- **Not while the node is busy,** which is when one of its threads has lately had under a tenth of its time to spare. If the disk or the network is the limit, the threads have time, and compress. If the CPU is, fewer bytes would gain nothing.
+- **Not while the leader's thread is busy,** which is when it has lately had under a tenth of its time to spare. If the disk or the network is the limit, the threads have time, and compress. If the CPU is, fewer bytes would gain nothing.
+  A busy main thread of a large node is no reason, since fewer bytes relieve it. How many threads are busy at 30,000 a second was not measured.
 - **Only many small actions.** The gain comes from field names and keys that repeat from action to action. A large value would hold up its commit, and the WAL already compresses large flushes.
 - **An entry that shrinks by less than a quarter stays plain,** and so do the next 32.
 - **Every bound on a log counts an entry's plain size.** So batches, backlogs and checkpoints bound the same work as before, and the logs take less memory than they are allowed.
 
 ## What failed
+
+Leaving entries plain only if the node was busy and they had also been open for a millisecond still compressed half the bytes at saturation. That logged 5.8 to 6.4 KB, and took 7, 4 and -1% more CPU in three pairs.
 
 Expanding into a vector of its own took the simulator's allocations over their ceiling, from 70.7 to 72.7. Packing expanded entries into blocks won back 0.6. The ceiling stayed, and a buffer that is kept for endings made the room.

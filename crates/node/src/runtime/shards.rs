@@ -244,6 +244,7 @@ impl Shards {
             shown.store(is_at_work, Relaxed);
         }
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
+            self.protocol.note_busy();
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
         rests.are_cores_short = self.utilization.is_short_of_cores;

@@ -36,6 +36,7 @@ pub struct Environment {
     /// On this node's real disk, at present, up to a second. Unlike the round trip, it grows with the load.
     pub flush_takes: Micros,
     pub(super) busy_until: Micros,
+    pub(super) this_thread_busy_until: Micros,
     /// Nothing has come in since the last poll, and the replica at hand may use the time.
     pub has_time_to_spare: bool,
     /// The process is about to stop.
@@ -79,6 +80,7 @@ impl Environment {
             round_trip: 0,
             flush_takes: 0,
             busy_until: 0,
+            this_thread_busy_until: 0,
             has_time_to_spare,
             is_leaving,
             are_disks_short: false,
@@ -88,6 +90,10 @@ impl Environment {
     /// Whether some thread of this node has lately had no time to spare.
     pub fn is_busy(&self) -> bool {
         self.now < self.busy_until
+    }
+
+    pub fn is_this_thread_busy(&self) -> bool {
+        self.now < self.this_thread_busy_until
     }
 
     /// Past this age, unsaved work is waited for instead of built upon. A commit takes one round trip, and learning of it another.

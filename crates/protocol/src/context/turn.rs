@@ -10,6 +10,8 @@ use crate::{
     shard::ResultBytes, speculation::Fates, tallies::Tallies, workers::Workers,
 };
 
+const BUSY_FOR: Micros = crate::SECOND / 4;
+
 impl Context {
     pub fn new(
         now: Micros,
@@ -79,7 +81,11 @@ impl Context {
     }
 
     pub fn note_busy(&mut self) {
-        self.env.busy_until = self.env.now + crate::SECOND / 4;
+        self.env.busy_until = self.env.now + BUSY_FOR;
+    }
+
+    pub fn note_this_thread_busy(&mut self) {
+        self.env.this_thread_busy_until = self.env.now + BUSY_FOR;
     }
 
     pub fn begin_leaving(&mut self) {

@@ -36,8 +36,8 @@ pub struct Compressor {
     table: Option<Box<CompressTable>>,
     output: Vec<u8>,
     to_leave_plain: u8,
-    /// Compressing and expanding cost a little more CPU than the copies that they save. A node that has none to spare is not held
-    /// back by its disk or its links.
+    /// Compressing and expanding cost a little more CPU than the copies that they save. A thread that has none to spare is not held
+    /// back by the disk or the links.
     pub is_short_of_cpu: bool,
 }
 
@@ -133,7 +133,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_compressed_while_the_node_is_short_of_cpu() {
+    fn nothing_is_compressed_while_the_thread_is_short_of_cpu() {
         let mut compressor = Compressor { is_short_of_cpu: true, ..Compressor::default() };
         assert_eq!(compressor.compress(alike(100), 100), alike(100));
     }

@@ -146,6 +146,11 @@ impl ShardThread {
         self.drop_damaged_replicas();
     }
 
+    /// For the thread that has no time to spare. All of the node's threads must also be given [`Input::Busy`].
+    pub fn note_busy(&mut self) {
+        self.context.note_this_thread_busy();
+    }
+
     /// Runs what is due, appends what the host must do to `outputs`, and says when to poll again at the latest.
     /// Call it after every batch of inputs. After an error the whole node must be dropped and started anew.
     pub fn poll(&mut self, now: Micros, outputs: &mut Vec<Output>) -> Result<Micros, StoreError> {

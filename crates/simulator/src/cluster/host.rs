@@ -328,6 +328,9 @@ impl Cluster {
         }
         thread.inbox.take_turn(now, cost_of_work).for_each(|input| thread.shards.handle(clock, input));
         let (mut outputs, is_busy) = (vec![], thread.inbox.len() > 0);
+        if is_busy {
+            thread.shards.note_busy();
+        }
         let again = match thread.shards.poll(clock, &mut outputs) {
             Ok(_) if is_busy => clock,
             Ok(again) => again,

@@ -299,7 +299,7 @@ impl Executor {
     pub fn tick(&mut self, env: &Environment) {
         self.timeline.tick();
         self.open.tick(env.now);
-        self.compressor.is_short_of_cpu = env.is_busy();
+        self.compressor.is_short_of_cpu = env.is_this_thread_busy();
         self.state_machine.head.dedup_records.release_old_entries(env.now);
     }
 

@@ -48,7 +48,9 @@ export function batchOf<Item>(step: Mappable<Item>, items: Item[], options?: Par
   }
   if (kind !== "step" && key) throw new TypeError(`\`${name}\` is no handler or effect, so leave \`key\` out`);
   if (typeof step === "function") {
-    const { retry: own, undo, deadlineMs } = step.calling;
+    const { retry: own, undo, deadlineMs, parameters } = step.calling;
+    if (parameters > 1)
+      throw new TypeError(`a map gives \`${name}\` one item as its one argument. Have it take an object`);
     if (undo) throw new TypeError(`a map runs no undos, and \`${name}\` has one. Map a workflow that calls it`);
     return { declared: step.declared, inputs: items.map((item) => [item]), keys: [], retry: retry ?? own, deadlineMs };
   }

@@ -46,7 +46,7 @@ export interface PlainStep<Arguments extends unknown[], Out> {
   /** @internal */
   readonly declared: Step<unknown, Out>;
   /** @internal */
-  readonly calling: { retry: Retry; undo: unknown; deadlineMs: number | undefined };
+  readonly calling: { retry: Retry; undo: unknown; deadlineMs: number | undefined; parameters: number };
   /** @internal */
   readonly send: (flow: Flow, parameters: Arguments) => Task<Out>;
 }
@@ -96,7 +96,11 @@ export function plainStep<Arguments extends unknown[], Out>(
     return code(...parameters);
   };
   Object.defineProperty(step, "name", { value: name });
-  return Object.assign(step, { declared, send, calling: { retry, undo, deadlineMs } }) as PlainStep<Arguments, Out>;
+  return Object.assign(step, {
+    declared,
+    send,
+    calling: { retry, undo, deadlineMs, parameters: code?.length ?? 1 },
+  }) as PlainStep<Arguments, Out>;
 }
 
 /** For callers whom no compiler checks. */

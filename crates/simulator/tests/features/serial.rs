@@ -115,6 +115,8 @@ fn a_start_is_not_acknowledged_until_its_place_in_the_queue_is_saved() {
     let (home, away) = (layout.shard(shard_of(&id)).founders[0], layout.shard(queue).founders.clone());
     blueprint.layout = layout.into();
     let mut cluster = Cluster::start(blueprint);
+    // Without a leader at its home, no start would be acknowledged anyway.
+    cluster.run_for(SECOND);
 
     away.iter().for_each(|&node| cluster.crash(node));
     let request = APPLY.start(cluster.layout(), &id, &event("a", Task::AwaitSignal), Until::Accepted);

@@ -1162,7 +1162,11 @@ function plainStep(declared, { retry = ENDLESS, undo, deadlineMs }, code) {
     return code(...parameters);
   };
   Object.defineProperty(step, "name", { value: name });
-  return Object.assign(step, { declared, send });
+  return Object.assign(step, {
+    declared,
+    send,
+    calling: { retry, undo, deadlineMs, parameters: code?.length ?? 1 }
+  });
 }
 function checkCalling(name, service2, retry, undo) {
   if (undo && undo.declared?.service !== service2) {
@@ -1694,13 +1698,27 @@ var Service = class {
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
-    checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views", "questions", "streams"]);
+    checkOptions(name, options2, [
+      "input",
+      "output",
+      "limit",
+      "expose",
+      "signals",
+      "views",
+      "questions",
+      "streams",
+      "serialBy"
+    ]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options2), takesNoInput: code.length < 2 && !options2.input };
     for (const it of options2.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
     const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
+    if (!["string", "undefined"].includes(typeof options2.serialBy)) {
+      throw new TypeError(`the \`serialBy\` of \`${name}\` names a field of its input, as in \`serialBy: "account"\``);
+    }
+    if (options2.serialBy !== void 0) Object.assign(settings, { serial_by: options2.serialBy });
     if (options2.questions)
       Object.assign(settings, { questions: Object.fromEntries(options2.questions.map(describeQuestion)) });
     if (options2.streams) Object.assign(settings, { streams: Object.fromEntries(options2.streams.map(describeStream)) });
@@ -2267,6 +2285,37 @@ function wrapCombinators() {
   }
 }
 
+// ../../../../sdks/typescript/src/map.ts
+function batchOf(step, items, options2) {
+  const { key, retry, concurrency } = options2 ?? {};
+  const [{ name }, kind] = [step, typeof step === "function" ? "declared" in step && "plain" : step.kind];
+  if (!kind) throw new TypeError("this is no step or workflow. Declare it in a service, as with `service.step`");
+  if (concurrency === void 0)
+    throw new TypeError(`a map of \`${name}\` needs a bound, as in \`{ concurrency: 50 }\``);
+  if (kind === "step" && typeof key !== "function") {
+    throw new TypeError(`\`${name}\` needs a key for each item. Write \`{ key: (item) => ... }\``);
+  }
+  if (kind !== "step" && key) throw new TypeError(`\`${name}\` is no handler or effect, so leave \`key\` out`);
+  if (typeof step === "function") {
+    const { retry: own, undo, deadlineMs, parameters } = step.calling;
+    if (parameters > 1)
+      throw new TypeError(`a map gives \`${name}\` one item as its one argument. Have it take an object`);
+    if (undo) throw new TypeError(`a map runs no undos, and \`${name}\` has one. Map a workflow that calls it`);
+    return { declared: step.declared, inputs: items.map((item) => [item]), keys: [], retry: retry ?? own, deadlineMs };
+  }
+  if (kind !== "step" && retry) throw new TypeError(`a map cannot retry the workflow \`${name}\`. Retry inside that`);
+  const keys = key ? items.map((item) => key(item)) : [];
+  if (!keys.every((it) => typeof it === "string")) {
+    throw new TypeError(`the \`key\` of a map of \`${name}\` must give a string`);
+  }
+  return { declared: step, inputs: items, keys: keys.map((it) => checkedText(it)), retry };
+}
+function failedItems(result, items) {
+  return result.flatMap(
+    ([wire, indexes]) => indexes.map((index) => ({ index, item: items[index], failure: fromWire(wire) }))
+  ).sort((left, right) => left.index - right.index);
+}
+
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 import { createHash as createHash2 } from "node:crypto";
@@ -2388,7 +2437,7 @@ function passOn() {
 }
 
 // ../../../../sdks/typescript/src/run.ts
-var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
+var WORK = /* @__PURE__ */ new Set(["chain", "child", "map", "spawn", "send-signal"]);
 var SEPARATE_BRANCHES = "tidewater.branches";
 var READING = "tidewater.read ";
 var PINNED = "tidewater.pinned ";
@@ -2685,6 +2734,13 @@ function wholeMilliseconds(span) {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
   return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
 }
+function policyOf(retry) {
+  return {
+    attempts: retry.attempts === Infinity ? ENDLESS2 : positive("attempts", retry.attempts) ?? 10,
+    first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
+    longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
+  };
+}
 function written(name, schema, input) {
   try {
     return write(schema, input);
@@ -2774,11 +2830,7 @@ var Flow = class _Flow {
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
   chain(input, { retry } = {}) {
     const builtAt = this.#shared.compensations;
-    const policy = !retry ? null : {
-      attempts: retry.attempts === Infinity ? ENDLESS2 : positive("attempts", retry.attempts) ?? 10,
-      first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
-      longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
-    };
+    const policy = retry ? policyOf(retry) : null;
     const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy], last.name, last.output) : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
     return new Chain(send, input, []);
   }
@@ -2851,6 +2903,14 @@ var Flow = class _Flow {
   /** Like `child`, but waits only until the workflow has started, and never cancels it. */
   spawn(workflow, ...rest) {
     return this.#run.open("spawn", this.#childDetails(workflow, rest), workflow.name);
+  }
+  map(step, items, options2) {
+    const listed = [...items];
+    const { declared, inputs, keys, retry, deadlineMs } = batchOf(step, listed, options2);
+    const values2 = inputs.map((it) => written(declared.name, declared.input, it));
+    const limits = [retry ? policyOf(retry) : null, deadlineMs ? wholeMilliseconds(deadlineMs) : null];
+    const details = [this.#flags, declared.name, values2, keys, positive("concurrency", options2.concurrency), ...limits];
+    return this.#run.open("map", details, declared.name, void 0, (result) => failedItems(result, listed));
   }
   /**
    * Like `Promise.race`, but gives up the losers. A timer is withdrawn, a wait for a signal takes none, and a child is

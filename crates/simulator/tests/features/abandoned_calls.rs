@@ -63,6 +63,7 @@ fn abandon_and_wait(mut cluster: Cluster, after: Micros) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_abandoned_runs_open_call_counts_against_its_limit_wherever_the_probe_falls() {
     (0..50).for_each(|step| abandon_and_wait(queue_up(1), step * 11 * MILLISECOND));
 }

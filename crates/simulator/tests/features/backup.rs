@@ -142,6 +142,7 @@ fn a_shard_that_the_restore_missed_waits_until_its_nodes_are_restored() {
 
 /// As by an operator who was told to restore the machines that were missed, and takes the wrong ones.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_waits_if_two_of_its_nodes_are_restored_again_after_it_has_served() {
     for restored_again in [1, 2] {
         let (mut old, order) = (start(), Role(ORDER, "saved"));

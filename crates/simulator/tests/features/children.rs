@@ -74,6 +74,7 @@ fn crowded_by(broods: &[u32]) -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn children_that_fill_a_shard_leave_room_for_their_own_children_and_all_end() {
     let mut cluster = crowded_by(&[2 * LIVE_RUNS as u32 + 3, 1, 1]);
     stage::cut_power(&mut cluster);
@@ -93,6 +94,7 @@ async fn dynasty(flow: Flow, heirs: u32) -> Result<(), Failure> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_last_of_a_long_line_of_successors_has_as_much_room_as_the_first() {
     let application = Application::new().workflow(&FAMILY, family).workflow(&DYNASTY, dynasty);
     let mut cluster = stage::start(application, Settings { live_runs: LIVE_RUNS, ..Settings::default() });
@@ -118,6 +120,7 @@ fn a_family_that_multiplies_without_end_fills_only_so_much_and_can_be_cancelled(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_its_cancellations_do_not_wait_as_long_for_another_try_as_a_slow_child_does() {
     let mut cluster = crowded_by(&[30; 50]);
     cluster.run_for(60 * SECOND);

@@ -128,6 +128,7 @@ fn an_effect_that_has_used_its_attempts_fails_in_doubt_and_its_run_is_undone() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_deadline_counts_the_wait_for_room_and_tells_which_calls_were_never_made() {
     let mut cluster = start(DeadMailer { attempts: None, deadline: Some(Duration::from_secs(5)) });
     let leader = cluster.leader(DESK).unwrap();
@@ -168,6 +169,7 @@ fn a_kill_ends_what_cancelling_cannot_and_says_what_is_left() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_step_that_was_waiting_for_room_when_its_run_was_killed_never_calls() {
     let (mut cluster, run) = (start(DeadMailer { attempts: Some(1), deadline: None }), Role(REMIND, "late"));
     let leader = cluster.leader(DESK).unwrap();

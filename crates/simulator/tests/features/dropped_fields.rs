@@ -108,6 +108,7 @@ fn in_the_middle_of_a_roll() -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_step_in_the_middle_of_a_rolling_restart_does_not_lose_a_new_field_of_its_input() {
     for discount in [30, 0] {
         let mut cluster = in_the_middle_of_a_roll();

@@ -76,6 +76,7 @@ fn house() -> Application {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn its_tries_stop_filling_the_journal_and_it_still_succeeds_or_is_stopped() {
     let mut cluster = stage::start(house(), Settings::default());
     let [patient, cancelled, killed] = ["patient", "cancelled", "killed"].map(|id| Role(VISITOR, id));
@@ -117,6 +118,7 @@ fn a_kill_between_a_trys_intent_and_its_call_tells_of_the_refusals_before() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn tries_in_place_keep_to_a_rate_together_with_another_runs_use() {
     static PEDLAR: Workflow<(), ()> = Workflow::new("visitors", "pedlar");
     async fn pedlar(flow: Flow, (): ()) -> Result<(), Failure> {

@@ -173,6 +173,7 @@ fn restore(old: &mut Cluster, in_doubt: &[&str]) -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_holds_more_sleepers_than_fit_in_memory_and_a_new_leader_wakes_each_on_time() {
     const RUNS: usize = 400;
     // The small chunks make the leader read its timers a few at a time.
@@ -304,6 +305,7 @@ fn an_evicted_parent_hears_at_once_that_its_evicted_child_has_ended() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_childs_ending_outlasts_the_retention_while_its_evicted_parent_cannot_take_it() {
     let mut cluster = start(Settings { retention: 4 * SECOND, is_retention_given: true, ..Settings::default() });
     Role(NEAR, "ada").start(&mut cluster, &vec![Await("child".into(), vec![Listen])]);
@@ -322,6 +324,7 @@ fn a_childs_ending_outlasts_the_retention_while_its_evicted_parent_cannot_take_i
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_childs_ending_outlasts_the_retention_while_the_run_that_spawned_it_sleeps() {
     let mut cluster = start(Settings { retention: 4 * SECOND, is_retention_given: true, ..Settings::default() });
     let (run, child) = (Role(NEAR, "ada"), String::from("child"));
@@ -456,6 +459,7 @@ fn a_listing_reloads_a_run_whose_replay_is_too_long_for_one_turn() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_changes_no_timer() {
     let mut cluster = start(Settings::default());
     start_many(&mut cluster, 2, |id| vec![if id == 0 { NameRun } else { Sleep(0) }, Sleep(1_000)]);
@@ -473,6 +477,7 @@ fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_change
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn evicted_runs_move_in_a_split_with_their_timers_children_and_past_signals() {
     const RUNS: usize = 12;
     let mut cluster = start(Settings::default());
@@ -498,6 +503,7 @@ fn evicted_runs_move_in_a_split_with_their_timers_children_and_past_signals() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn runs_that_wake_and_sleep_all_through_a_split_each_go_on_once() {
     const RUNS: usize = 100;
     let mut cluster = start(Settings { evict_after: 0, ..Settings::default() });
@@ -521,6 +527,7 @@ fn an_evicted_run_calls_under_the_same_idempotency_key_after_a_restore() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_restore_puts_a_listed_run_and_its_child_in_doubt_though_both_are_evicted() {
     // First the rows are unsaved changes, and then they are in the store.
     for rest in [0, 6 * SECOND] {

@@ -43,11 +43,13 @@ fn missed_at(flush: Micros) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_slow_flush_makes_room_for_runs_whose_workers_first_answer_is_to_wait() {
     assert_eq!(missed_at(200 * MILLISECOND), 0);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_quick_flush_leaves_room_for_far_workers_too() {
     assert_eq!(missed_at(8 * MILLISECOND), 0, "it was refused with room");
 }

@@ -140,6 +140,7 @@ fn writers_do_not_wait_for_a_child_that_has_stopped() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_paused_runs_kill_asks_no_more_about_a_call_that_was_answered_after_a_split() {
     for side in [0, 1] {
         let id = ["a", "b", "c", "d", "e", "f"].into_iter().find(|id| grown_shard_number(id, 1, 2) == side).unwrap();

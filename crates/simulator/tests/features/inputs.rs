@@ -125,6 +125,7 @@ fn swap_payees(way: Way, is_under_way: bool) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn swapping_two_calls_pauses_the_run_however_their_inputs_reach_the_outside() {
     use Way::*;
     for way in [Directly, InAChain, AfterALookUp, AsAnUndo, ThroughAChild, AsAPair, AfterLargeInputs] {

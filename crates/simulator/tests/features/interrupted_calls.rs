@@ -100,6 +100,7 @@ fn a_cancellation_interrupts_a_call_and_the_run_ends_as_cancelled_in_doubt() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shielded_call_outlasts_a_cancellation() {
     async fn code(flow: Flow, (): ()) -> Result<String, Failure> {
         flow.shielded().call(&DEAD, "key", &()).await.map(|()| "answered".into())
@@ -111,6 +112,7 @@ fn a_shielded_call_outlasts_a_cancellation() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_loser_is_not_interrupted_if_an_undo_would_then_overtake_it() {
     async fn own_undo(flow: Flow, (): ()) -> Result<String, Failure> {
         flow.timeout(Duration::from_millis(10), flow.call(&DEAD, "key", &()).undo_with(&TAKE_BACK)).await?;

@@ -84,6 +84,7 @@ fn a_chain_that_is_stuck_before_its_limited_step_keeps_no_other_run_from_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_chain_that_has_a_step_more_often_than_its_rate_allows_keeps_to_the_rate() {
     for power_cut in [None, Some(2 * SECOND), Some(6 * SECOND)] {
         let mut cluster = start(Limit::rate(2, Duration::from_micros(PERIOD)));

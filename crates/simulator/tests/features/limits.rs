@@ -246,6 +246,7 @@ fn a_step_that_was_under_way_at_the_breach_still_gets_its_undo() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_so_does_a_child_that_had_succeeded_by_then() {
     fails_alone("bookings at once", "a journal may have");
 }

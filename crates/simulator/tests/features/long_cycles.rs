@@ -37,6 +37,7 @@ fn shows_as_paused(cluster: &mut Cluster) -> bool {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_long_line_of_children_that_joins_its_founder_shows_as_paused_and_can_be_cancelled() {
     let mut cluster = ring(100, 0..1, 0);
     assert!(shows_as_paused(&mut cluster));

@@ -160,6 +160,7 @@ fn children_that_outlive_their_parents_stop_too() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn parents_that_fill_the_room_can_end_though_a_child_is_larger_than_a_tier() {
     let (mut cluster, input) = (start(MEMORY), (8, "z".repeat(2 * LARGE)));
     let begin = |cluster: &mut Cluster, id: usize| {

@@ -57,6 +57,7 @@ fn finish(mut cluster: Cluster, ids: &[&'static str]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_deadlock_of_several_holders_shows_through_a_power_cut_until_one_is_cancelled() {
     let mut cluster = start(2, &[("a", "c"), ("b", "c")]);
     assert_eq!(paused(&mut cluster, &["a", "a+", "b", "b+"]), 2);
@@ -68,6 +69,7 @@ fn a_deadlock_of_several_holders_shows_through_a_power_cut_until_one_is_cancelle
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_deadlock_through_a_workflow_with_no_limit_shows_until_its_holder_is_killed() {
     let mut cluster = start(1, &[("a", "r")]);
     assert_eq!(paused(&mut cluster, &["a", "a+"]), 2);
@@ -76,6 +78,7 @@ fn a_deadlock_through_a_workflow_with_no_limit_shows_until_its_holder_is_killed(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_timeout_ends_a_deadlock_that_has_shown() {
     let mut cluster = start(1, &[("a", "t")]);
     assert_eq!(paused(&mut cluster, &["a+"]), 1);
@@ -83,6 +86,7 @@ fn a_timeout_ends_a_deadlock_that_has_shown() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nothing_is_paused_while_some_holder_waits_for_no_run_in_the_queue() {
     let mut cluster = start(2, &[("a", "c"), ("b", "w")]);
     assert_eq!(paused(&mut cluster, &["a", "a+", "b"]), 0);
@@ -90,6 +94,7 @@ fn nothing_is_paused_while_some_holder_waits_for_no_run_in_the_queue() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_spawn_under_its_parents_limit_is_not_paused() {
     let mut cluster = start(1, &[("a", "s")]);
     assert_eq!(paused(&mut cluster, &["a", "a+"]), 0);
@@ -97,6 +102,7 @@ fn a_spawn_under_its_parents_limit_is_not_paused() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 #[should_panic(expected = "the deadlock is not shown")] // Known issue: journal/bugs/permit-deadlock.md
 fn two_runs_that_take_a_limiters_keys_in_opposite_orders_show_as_paused() {
     let mut cluster = start(1, &[]);

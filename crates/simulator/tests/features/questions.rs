@@ -175,6 +175,7 @@ fn an_answer_that_a_rollback_takes_is_never_sent_and_its_client_gets_the_next() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_client_that_waits_while_its_run_is_evicted_gets_the_answer_when_that_comes() {
     tell(100, |cluster| {
         cluster.submit(cluster.nodes()[0], question(cluster, "a", AWAIT_PAYMENT));

@@ -55,6 +55,7 @@ fn restore(old: &Cluster, backup: &Backup, listed: &[(&str, &str)]) -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_its_ancestor() {
     for plan in ["c", "s", "ccc", "sss", "csc"] {
         let mut old = stage::start(shop(), Settings::default());
@@ -72,6 +73,7 @@ fn a_descendant_that_was_in_the_backup_is_held_to_the_terms_that_are_listed_for_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_also_if_the_runs_between_them_had_expired() {
     let mut old = stage::start(shop(), Settings { retention: 20 * SECOND, ..Settings::default() });
     Role(ORDER, "dearer").start(&mut old, &"sss".into());
@@ -93,6 +95,7 @@ fn pay_at_the_end_of_a_line(length: usize, listed: &[(&str, &str)]) -> Vec<Resul
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_if_the_listed_ancestor_is_one_of_those_between() {
     let outcomes = pay_at_the_end_of_a_line(5, &[("agents/agent", "a++"), ("agents/agent", "stranger")]);
     assert!(outcomes[0].as_ref().expect_err("it passed for paid").is_in_doubt());
@@ -100,6 +103,7 @@ fn and_if_the_listed_ancestor_is_one_of_those_between() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_line_that_is_too_long_to_name_is_held_to_the_terms_of_all_who_may_be_in_it() {
     let listed = [("orders/order", "stranger"), ("orders/order", "a"), ("agents/agent", "a+"), ("agents/agent", "a++")];
     let outcomes = pay_at_the_end_of_a_line(40, &listed);
@@ -137,11 +141,13 @@ fn use_an_id_again_around_a_restore(is_agent_live_in_the_backup: bool) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_listed_child_that_had_ended_in_the_backup_is_in_doubt_when_its_parents_id_is_used_again() {
     use_an_id_again_around_a_restore(false);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_is_one_that_was_running_in_the_backup() {
     use_an_id_again_around_a_restore(true);
 }

@@ -211,21 +211,25 @@ fn months_of_successors(ahead: Option<u32>) -> Vec<u32> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_subscription_that_slept_through_a_restore_is_charged_every_month() {
     assert_eq!(months_of_successors(Some(0)), [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn control_a_subscription_without_a_restore_is_charged_every_month() {
     assert_eq!(months_of_successors(None), [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn successors_are_charged_once_a_month_though_the_lost_cluster_was_several_ahead() {
     assert_eq!(months_of_successors(Some(3)), [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_run_that_continues_hands_on_only_the_listed_calls_that_are_still_to_come() {
     let ((bank, mut old), ada) = (Bank::open(), Role(RENEWAL, "ada"));
     ada.start(&mut old, &1);

@@ -56,6 +56,7 @@ fn assert_unmatched(cluster: &mut Cluster, expected: &[&str]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_unmatched_id_is_named_although_it_stayed_behind_in_a_split() {
     let mut cluster = restore_after_a_split(&IDS[3..9]);
     assert_unmatched(&mut cluster, &IDS);

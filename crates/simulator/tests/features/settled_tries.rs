@@ -24,6 +24,7 @@ impl Idempotent<(), ()> for Mailer {
 
 /// With short pauses the journal grows long, and the step is then tried in place.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_settlement_reaches_the_next_try_after_a_power_cut_however_long_the_journal_is() {
     for (pause_ms, is_in_place) in [(20_000, false), (1, true)] {
         let application =

@@ -51,6 +51,7 @@ fn start(workers: WorkerPlan) -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn tables_of_one_name_stay_apart_in_linked_code_in_workers_and_through_a_split() {
     for remote in [&[][..], &["inn"], &["inn", "spa"]] {
         let mut cluster = start(WorkerPlan::of(remote));

@@ -7,6 +7,7 @@ use crate::stage::{self, Role};
 static VISIT: Workflow<(), ()> = Workflow::new("home", "visit");
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shorter_retention_does_not_wait_for_the_pass_that_the_longer_one_set() {
     let settings = Settings { retention: 400 * SECOND, is_retention_given: true, ..Settings::default() };
     let mut cluster = stage::start(Application::new().workflow(&VISIT, |_: Flow, ()| async { Ok(()) }), settings);

@@ -49,11 +49,13 @@ fn convert_within(time_limit: Option<Duration>) -> (Result<(), Failure>, usize) 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_outside_that_names_no_time_limit_is_heard_in_the_end() {
     assert_eq!(convert_within(None), (Ok(()), 2));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_outside_is_waited_for_just_as_long_as_it_says() {
     assert_eq!(convert_within(Some(Duration::from_secs(110))), (Ok(()), 1));
     let (outcome, attempts) = convert_within(Some(Duration::from_secs(90)));

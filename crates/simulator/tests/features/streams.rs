@@ -128,6 +128,7 @@ fn read_on(cluster: &mut Cluster, cursor: &mut StreamCursor) -> Vec<String> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_reader_gets_each_item_once_through_power_cuts_an_eviction_a_continuation_and_the_end() {
     tell(Settings::default(), |cluster| {
         let (mut reader, mut read) = (cursor(), vec![]);
@@ -210,6 +211,7 @@ fn a_calls_items_are_taken_once_and_before_its_result_though_its_home_is_slow_to
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_call_may_emit_more_than_a_journal_holds_but_an_item_over_a_mebibyte_aborts_its_try() {
     tell(Settings::default(), |cluster| {
         send(cluster, Note::Dictate(12_000, 100, true));
@@ -279,6 +281,7 @@ fn a_calls_items_go_one_by_one_to_a_prompt_home_and_together_to_a_late_one() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_reader_is_told_of_items_that_have_expired_and_ids_go_on_rising() {
     let application = Application::new().workflow(&DIARY, diary).handler(&DRAW).idempotent_effect(&DICTATE, Model);
     let mut cluster = stage::start(application, Settings { retention: 100 * SECOND, ..Settings::default() });

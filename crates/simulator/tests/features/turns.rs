@@ -210,11 +210,13 @@ fn the_sleepers_go_on(mut cluster: Cluster) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_timer_rings_however_busy_other_runs_keep_its_shard() {
     the_sleepers_go_on(sleep_among_the_restless());
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_a_new_leader_gets_round_to_replaying_the_sleepers() {
     let mut cluster = sleep_among_the_restless();
     cluster.kill(cluster.leader(HOME).unwrap());
@@ -222,6 +224,7 @@ fn and_a_new_leader_gets_round_to_replaying_the_sleepers() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_signal_wakes_only_the_wait_that_takes_it_so_a_ballot_is_quick_to_replay() {
     const VOTERS: usize = 1_000;
     let (mut cluster, run) = (start(Settings::default()), Role(BALLOT, "ballot"));
@@ -261,6 +264,7 @@ fn importers<const IS_BROKEN: bool>() -> Application {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn one_long_journal_is_replayed_a_slice_at_a_time_and_its_clients_and_parents_wait_for_that() {
     let mut cluster = stage::start(importers::<false>(), Settings::default());
     Role(OVERSEER, "ada").start(&mut cluster, &());
@@ -275,6 +279,7 @@ fn one_long_journal_is_replayed_a_slice_at_a_time_and_its_clients_and_parents_wa
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn resuming_a_run_with_a_long_journal_replays_it_once_and_says_how_that_went() {
     let (mut cluster, run) = (stage::start(importers::<true>(), Settings::default()), Role(IMPORT, "books"));
     run.start(&mut cluster, &());

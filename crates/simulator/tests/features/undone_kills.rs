@@ -70,6 +70,7 @@ fn kill_and_roll_back(cluster: &mut Cluster) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_holder_whose_kill_is_rolled_back_keeps_its_permit() {
     let mut cluster = start();
     VICTIM.start(&mut cluster, &AN_HOUR);
@@ -80,6 +81,7 @@ fn a_holder_whose_kill_is_rolled_back_keeps_its_permit() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_waiter_whose_kill_is_rolled_back_gets_its_turn() {
     let mut cluster = start();
     OTHER.start(&mut cluster, &20);

@@ -141,6 +141,7 @@ fn but_it_does_not_wait_for_steps_that_the_code_has_set_aside() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_for_ever_behind_a_crowd_that_never_rests() {
     let cluster = begin(|flow, ()| async move {
         flow.undo_with(&RELEASE, "", &0);
@@ -152,6 +153,7 @@ fn nor_for_ever_behind_a_crowd_that_never_rests() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn and_the_step_that_such_a_crowd_kept_out_goes_before_its_undo_whenever_the_power_is_cut() {
     for millis in [0, 2, 5, 12, 30] {
         let mut cluster = begin(|flow, ()| async move {
@@ -219,6 +221,7 @@ fn a_run_that_has_leaked_its_queued_steps_can_still_fail() {
 
 /// As does a loop over a stream of steps, if it awaits something for each.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_run_that_gives_turns_in_order_can_often_set_its_queued_steps_aside() {
     let cluster = begin(|flow, ()| async move {
         flow.undo_with(&RELEASE, "", &0);

@@ -356,6 +356,7 @@ impl Workload for Muddlers {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
     sweep::<Muddlers>(0..10);
 }

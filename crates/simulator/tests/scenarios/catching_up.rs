@@ -40,6 +40,7 @@ fn a_follower_that_slept_past_the_leaders_log_is_not_caught_up_until_it_has_a_sn
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_copy_goes_at_full_speed_if_the_only_other_follower_has_restarted() {
     let forgetful = Settings { checkpoint_interval: SECOND / 4, retained_log_bytes: 0, ..Settings::default() };
     let mut stage = Stage::with(Settings { chunk_bytes: 512, ..forgetful });
@@ -64,6 +65,7 @@ fn a_copy_goes_at_full_speed_if_the_only_other_follower_has_restarted() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_whose_disk_hangs_is_behind_a_second_later_and_caught_up_again_under_load() {
     for place in 0..3 {
         let mut stage = Stage::new();

@@ -107,6 +107,7 @@ fn one_dead_machine_does_not_delay_the_coordinators_restart() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn with_two_machines_silent_the_coordinator_says_whom_it_waits_for_until_an_operator_overrides() {
     let mut stage = Stage::new();
     let dead = restart_without_machines(&mut stage, 2);

@@ -148,6 +148,7 @@ fn so_does_one_that_was_replaced_while_it_was_away() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_one_that_is_told_of_its_replacement_before_any_gossip() {
     let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), 30);
     stage.run_for(Settings::default().replace_after);
@@ -158,6 +159,7 @@ fn so_does_one_that_is_told_of_its_replacement_before_any_gossip() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_members_remember_through_a_restart_that_a_former_one_had_work_that_they_lack() {
     let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), 30);
     stage.run_for(Settings::default().replace_after);

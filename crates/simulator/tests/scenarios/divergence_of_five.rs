@@ -35,6 +35,7 @@ fn halt_for_the_only_good_disk() -> (Stage, NodeId) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn five_replicas_remember_through_a_restart_that_one_which_is_down_had_work_that_they_lack() {
     let (mut stage, witness) = halt_for_the_only_good_disk();
     stage.cut_power(ALPHA);

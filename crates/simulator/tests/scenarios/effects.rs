@@ -84,6 +84,7 @@ fn a_workflow_that_was_reported_ended_is_not_reported_running_by_the_next_leader
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_backlog_of_calls_is_not_all_left_in_doubt_by_a_failover() {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);
@@ -151,6 +152,7 @@ fn calls_closed_by(fault: impl Fn(&mut Stage, NodeId)) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_that_is_killed_closes_only_what_a_follower_had_acknowledged_and_one_that_comes_back_closes_nothing() {
     let killed = calls_closed_by(|stage, leader| stage.kill(leader));
     let paused = calls_closed_by(|stage, leader| stage.pause(leader));
@@ -168,6 +170,7 @@ fn a_leader_that_goes_silent_for_good_closes_one_flush_of_calls() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn calls_that_wait_for_one_shards_disks_leave_room_for_those_that_do_not() {
     let mut stage = Stage::new();
     stage.stall_disks(ALPHA);

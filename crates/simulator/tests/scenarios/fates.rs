@@ -83,6 +83,7 @@ fn a_leader_that_commits_nothing_emits_nothing() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_change_of_members_does_not_take_an_index_that_a_result_has_left_with() {
     // With one flush at a time and steady work, the leader always has results out whose entry is not proposed yet.
     let mut stage = Stage::with(Settings { flush_depth: 1, ..Settings::default() });

@@ -122,6 +122,7 @@ fn five_replicas_restart_after_a_power_cut_although_every_sync_takes_five_second
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_caller_with_a_slow_disk_wins_its_recovery_election_though_a_voter_asks_for_pre_votes() {
     for slow in [1, 2] {
         let (mut stage, members @ [dead, _, _, restarted @ ..]) = with_nodes_of_their_own();
@@ -138,6 +139,7 @@ fn a_caller_with_a_slow_disk_wins_its_recovery_election_though_a_voter_asks_for_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn votes_relayed_to_a_deaf_rival_do_not_keep_spoiling_a_slow_recovery_election() {
     let (mut stage, [dead, one, other, deaf, slow]) = with_nodes_of_their_own();
     [dead, one, other].into_iter().for_each(|from| stage.set_flaw(from, deaf, Some(Flaw::Cut)));
@@ -214,6 +216,7 @@ fn two_dead_machines_are_both_replaced_and_a_later_power_cut_does_not_wait_for_t
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_override_restarts_five_replicas_with_any_three_even_if_one_of_those_is_suspended() {
     for (is_suspended, has_leader_gone) in [(false, true), (true, true), (true, false)] {
         let (mut stage, [leader, one, other, _, fifth]) = with_nodes_of_their_own();
@@ -269,6 +272,7 @@ fn a_dead_leaders_call_is_made_after_all_if_three_of_its_four_followers_deny_the
 /// This is etcd's `async_storage_writes_append_aba_race`. Only a replica that is catching up gets as far as the third
 /// write: a voter's rejection, which would bring it, waits for the first two.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_entry_that_is_written_replaced_and_written_again_does_not_count_as_saved_after_the_first_flush() {
     for (is_catching_up, flushes_landed) in
         [false, true].into_iter().flat_map(|it| (1..=4).map(move |count| (it, count)))

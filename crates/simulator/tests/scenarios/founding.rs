@@ -160,6 +160,7 @@ fn nor_does_a_restored_shard_go_back_to_its_backup() {
 
 /// The third founder has saved its term and no entry, and the other two have lost their logs and know it.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn marks_of_damage_halt_a_shard_that_was_split_off_even_if_an_override_has_made_the_register_forget_it() {
     for is_forgotten in [false, true] {
         let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..never_replacing() });

@@ -175,6 +175,7 @@ fn vote_round_a_cut(seed: u64) {
 
 /// `TIDEWATER_CUTS` gives another number of seeds.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_they_do_wherever_the_cut_and_the_best_log_are() {
     (0..env::var("TIDEWATER_CUTS").map_or(3, |count| count.parse().unwrap())).for_each(vote_round_a_cut);
 }
@@ -241,6 +242,7 @@ fn restart_the_voter_that_is_being_removed(seed: u64) {
 
 /// `TIDEWATER_CUTS` gives another number of seeds.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal() {
     let seeds = 0..env::var("TIDEWATER_CUTS").map_or(4, |count| count.parse().unwrap());
     seeds.for_each(restart_the_voter_that_is_being_removed);
@@ -268,6 +270,7 @@ fn restart_two_beside_a_half_promoted_fourth() -> Stage {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_old_three_do_without_a_fourth_voter_whose_promotion_is_only_in_a_log() {
     let mut stage = restart_two_beside_a_half_promoted_fourth();
     assert!(serves(&mut stage), "all three are well, and none serves");
@@ -276,6 +279,7 @@ fn the_old_three_do_without_a_fourth_voter_whose_promotion_is_only_in_a_log() {
 
 /// The voter that leaves may have been removed, and then its disk and another of the three may both be bad.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_recovery_election_waits_for_a_fourth_voter_that_is_in_the_register_and_says_so() {
     let mut stage = Stage::with(never_replacing());
     stop_a_move_at_four_voters(&mut stage, ALPHA);
@@ -295,6 +299,7 @@ fn a_recovery_election_waits_for_a_fourth_voter_that_is_in_the_register_and_says
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 #[should_panic(expected = "the old three are well, and wait for the fourth")] // Known issue: journal/bugs/old-three-wait-for-a-fourth.md
 fn two_restarts_late_in_a_move_need_no_help_from_a_newcomer_that_has_died() {
     let mut stage = Stage::with(never_replacing());

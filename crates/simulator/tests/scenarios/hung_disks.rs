@@ -18,6 +18,7 @@ fn hang_a_followers_disk(place: usize) -> (Stage, [NodeId; 3]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_voter_whose_disk_hangs_is_suspended_so_that_the_others_can_restart_even_with_one_empty_disk() {
     for restarted in [&[0][..], &[1], &[0, 1], &[1, 0]] {
         let (mut stage, nodes) = hang_a_followers_disk(0);
@@ -45,6 +46,7 @@ fn a_voter_whose_disk_has_stopped_hanging_can_outlive_the_leader_a_second_later(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_override_does_without_a_hung_voter_that_there_was_no_time_to_suspend() {
     for (place, restarted) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let (mut stage, nodes) = hang_a_followers_disk(place);

@@ -43,6 +43,7 @@ fn machines_that_all_boot_without_their_volumes_wait_and_go_on_when_those_are_ba
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn one_order_at_any_node_founds_a_cluster_on_empty_disks() {
     for node in (0..6).map(NodeId) {
         let mut stage = Stage::on_shared_nodes(6, 2, Settings::default());
@@ -75,6 +76,7 @@ fn an_order_that_could_not_be_carried_out_lapses() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_order_lapses_when_any_of_the_coordinators_founders_restarts() {
     for founder in 0..3 {
         let mut stage = with_a_saved_row(3);

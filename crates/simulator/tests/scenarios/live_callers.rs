@@ -47,6 +47,7 @@ fn a_leader_whose_record_of_an_answer_is_rolled_back_does_not_wait_for_its_own_w
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_old_leaders_word_does_not_wait_behind_its_successors_backlog() {
     let mut stage = Stage::new();
     let (_, sleeper) = stage.save_an_intent_that_must_wait();

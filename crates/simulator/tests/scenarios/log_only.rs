@@ -31,6 +31,7 @@ fn increments_taken_by(follower: NodeId, stage: &Stage) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_that_have_only_logged_lead_with_all_rows_and_then_send_increments_themselves() {
     let mut stage = stage_with_small_checkpoints();
     for _ in 0..4 {
@@ -50,6 +51,7 @@ fn followers_that_have_only_logged_lead_with_all_rows_and_then_send_increments_t
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_loses_all_power_starts_from_the_increments_that_its_followers_took() {
     let mut stage = stage_with_small_checkpoints();
     let (leader, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));
@@ -79,6 +81,7 @@ fn a_follower_whose_increments_never_come_applies_its_log_and_needs_no_snapshot(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_followers_of_a_quiet_shard_apply_their_own_entries() {
     let mut stage = Stage::with(Settings { log_only_followers: true, ..Settings::default() });
     keep_busy(&mut stage, 20);

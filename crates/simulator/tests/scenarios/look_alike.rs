@@ -39,6 +39,7 @@ fn rows_after_an_override_of_five(has_an_old_disk_lost_a_row: bool) -> Option<us
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 #[should_panic(expected = "the confirmed row is gone")] // Known issue: journal/bugs/histories-that-look-alike.md
 fn an_override_of_five_tells_a_row_that_an_old_disk_has_lost_from_one_that_was_never_written() {
     assert_eq!(rows_after_an_override_of_five(false), Some(0), "three sound disks do not serve");

@@ -41,6 +41,7 @@ fn a_leader_that_each_follower_has_lately_found_silent_gives_way_though_they_nev
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn leadership_does_not_go_round_among_nodes_that_all_have_each_other_on_probation() {
     let (mut stage, [leader, first, second]) = busy_trio();
     for (from, to) in [(first, second), (leader, first), (leader, second)] {

@@ -93,6 +93,7 @@ fn join(seed: u64) {
 
 /// `TIDEWATER_SLIPS` gives another number of seeds.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_service_joins_through_crashes_and_keeps_every_promise() {
     (0..env::var("TIDEWATER_SLIPS").map_or(8, |count| count.parse().unwrap())).for_each(join);
 }

@@ -39,6 +39,7 @@ fn a_quiet_shard_sends_a_heartbeat_a_second_at_most() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn quiet_shards_lose_a_silent_leader_as_soon_as_they_did_with_heartbeats() {
     let (mut cluster, silent) = (idle_cluster(400), NodeId(5));
     cluster.crash(silent);

@@ -171,6 +171,7 @@ fn a_learner_with_the_best_log_restarts_a_shard_in_which_one_voter_takes_it_for_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_recovery_election_passes_on_a_network_so_crowded_that_grants_take_longer_than_an_election_timeout() {
     let mut stage = Stage::new();
     stage.conditions = Conditions { latency: 250 * MILLISECOND, ..Conditions::default() };
@@ -209,6 +210,7 @@ fn a_winner_whose_disk_was_bad_says_that_it_has_caught_up_only_once_that_disk_do
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_cannot_restart_names_the_voter_whose_disk_hangs_whether_or_not_it_is_the_caller() {
     for place in 0..3 {
         let mut stage = Stage::new();

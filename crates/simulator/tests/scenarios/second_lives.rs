@@ -96,6 +96,7 @@ fn an_override_in_an_earlier_life_gives_up_nothing_of_the_present_one() {
 /// In its own life the stranger had moved to two spare nodes. In the present one, the first of those has been a member and
 /// has retired, and the second has never had a replica. So neither holds anything to object with.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_disk_from_an_earlier_life_finds_no_voters_among_nodes_that_hold_nothing() {
     let mut stage = Stage::quick_to_replace();
     let (nodes, stranger, followers) = (stage.nodes(), stage.leader_of(ALPHA), stage.followers(ALPHA));
@@ -129,6 +130,7 @@ fn a_disk_from_an_earlier_life_finds_no_voters_among_nodes_that_hold_nothing() {
 /// Three of six machines come up without their disks, and they had the coordinator and the shard with the row. Nothing has
 /// ever moved or failed over, so the other three have heard no news of either. An operator takes the cluster for new.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn founders_without_their_disks_found_nothing_beside_machines_that_have_served() {
     for all_restart in [false, true] {
         let mut stage = Stage::on_shared_nodes(6, 2, Settings::default());

@@ -107,6 +107,7 @@ fn nor_does_damage_to_a_shard_that_has_never_served() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_with_two_damaged_logs_waits_through_any_restart_until_it_is_overridden() {
     let mut stage = harm_the_disks_that_hold_the_rows(2, 0, flip_a_bit);
     assert_eq!(rows(&mut stage), None);
@@ -128,6 +129,7 @@ fn a_shard_waits_if_two_replicas_have_lost_the_rows_that_their_logs_follow() {
 
 /// As when an operator makes room on every machine by deleting what looks like old logs.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_waits_if_its_replicas_have_lost_the_logs_that_follow_their_rows() {
     for (count, expected) in [(1, Some(2)), (3, None)] {
         let mut stage = never_replacing();
@@ -146,6 +148,7 @@ fn a_shard_waits_if_its_replicas_have_lost_the_logs_that_follow_their_rows() {
 
 /// A start begins a segment, so what is left is the log as it was before the power cut.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn or_only_the_newest_files_of_those_logs() {
     for (count, expected) in [(1, Some(2)), (3, None)] {
         let mut stage = Stage::with(Settings { checkpoint_interval: 3600 * SECOND, ..Settings::default() });
@@ -162,6 +165,7 @@ fn or_only_the_newest_files_of_those_logs() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn when_all_three_replicas_are_wrongly_found_damaged_what_they_set_aside_brings_everything_back() {
     let mut stage = never_replacing();
     save(&mut stage, "in-a-table", 0);

@@ -50,6 +50,7 @@ fn an_idle_shard_does_not_pin_the_log_and_keeps_its_place_in_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_damaged_table_costs_one_replica_its_state_and_no_other_its_vote() {
     let sequels = |threads| [effect(BETA), step(BETA, [Put(1)])].map(|sequel| (threads, sequel));
     for (threads, sequel) in [1, 4].into_iter().flat_map(sequels) {

@@ -50,6 +50,7 @@ impl Scan {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two_of_them() {
     let mut stage = Stage::with(Settings { chunk_bytes: 512, ..Settings::default() });
     for route in 0..100 {
@@ -141,6 +142,7 @@ fn a_split_ends_though_calls_of_many_seconds_are_always_under_way_and_it_closes_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_outside_that_never_answers_does_not_make_freezes_grow_without_end() {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);

@@ -69,6 +69,7 @@ fn with_one_machine_down_every_shard_serves_within_half_a_second_of_a_second_one
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_pair_loses_nothing_when_either_comes_back_with_an_old_or_empty_disk() {
     for place in [0, 1] {
         for copied_after in [None, Some(0), Some(6 * SECOND)] {
@@ -195,6 +196,7 @@ fn a_voter_that_only_a_new_leader_has_long_been_unable_to_reach_keeps_its_vote()
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_pair_keeps_its_leader_however_long_the_third_stays_away() {
     let mut stage = Stage::on_three_machines();
     suspend(&mut stage, ALPHA, crash);
@@ -203,6 +205,7 @@ fn a_pair_keeps_its_leader_however_long_the_third_stays_away() {
 
 /// The one case that a suspension gives up: the two could be the very ones that a restarted pair has done without.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn half_a_pair_and_the_suspended_replica_wait_for_an_override_which_loses_nothing() {
     for (place, has_restarted) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut stage = Stage::on_three_machines();

@@ -321,6 +321,7 @@ fn release_a_backlog(stage: &mut Stage) -> NodeId {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_that_is_voted_out_with_a_whole_backlog_in_one_slow_flush_and_comes_back_closes_none_of_it() {
     let mut stage = with_a_slow_flush();
     let leader = release_a_backlog(&mut stage);

@@ -73,6 +73,7 @@ fn slowest_checkout(stage: &mut Stage) -> Micros {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn with_a_leader_zone_nine_steps_cost_one_round_trip_between_regions_and_nobody_is_voted_out() {
     let [gathered, spread] = [Some("z1"), None].map(|leader_zone| {
         let mut stage = three_regions(leader_zone);
@@ -87,6 +88,7 @@ fn with_a_leader_zone_nine_steps_cost_one_round_trip_between_regions_and_nobody_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn every_shard_serves_within_two_seconds_of_a_zones_loss_and_of_each_reboot_after_it() {
     for (leader_zone, lost) in [(Some("z0"), "z0"), (Some("z0"), "z1"), (None, "z2")] {
         let mut stage = three_regions(leader_zone);

@@ -16,6 +16,7 @@ use tidewater_simulator::{
 };
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn generated_applications_keep_every_promise() {
     let Some(mut coverage) = sweep::<Generated>(0..100) else { return };
     let rare_paths = [

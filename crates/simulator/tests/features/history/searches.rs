@@ -86,6 +86,7 @@ fn pages_have_each_of_thousands_of_runs_once_and_a_rare_one_is_found_with_few_re
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn sleepers_are_found_and_counted_once_through_a_split_and_a_power_cut() {
     let (mut cluster, _) = start(Settings::default());
     fill(&mut cluster, 0..RUNS);

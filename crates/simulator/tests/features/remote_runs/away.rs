@@ -176,6 +176,7 @@ fn a_result_that_is_dropped_in_its_own_activation_is_undone_and_named() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_decision_that_no_journal_could_hold_fails_its_run_and_names_what_stands() {
     let mut cluster = start(build(|flow, ()| async move {
         flow.call(&CHARGE, "card", &1).await?;

@@ -51,6 +51,7 @@ fn ends_at(cluster: &mut Cluster, time: Micros, signals: usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_timer_that_is_lengthened_does_not_fire_at_its_old_time() {
     let (mut cluster, began) = change_to(build(trip::<200>));
     cluster.run_for(110 * SECOND);
@@ -68,6 +69,7 @@ fn a_timer_that_is_shortened_is_set_again_when_its_run_wakes() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shortened_timer_stays_set_through_a_power_cut_and_is_set_again_if_the_build_is_taken_back() {
     for is_taken_back in [false, true] {
         let (mut cluster, began) = change_to(build(trip::<50>));
@@ -85,6 +87,7 @@ fn a_shortened_timer_stays_set_through_a_power_cut_and_is_set_again_if_the_build
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_search_for_paused_runs_sets_no_timer() {
     let mut cluster = start(build(trip::<1_000>));
     let starts: Vec<_> =
@@ -102,6 +105,7 @@ fn a_search_for_paused_runs_sets_no_timer() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_timer_that_is_still_due_is_heard_beside_one_that_has_fired_too_early() {
     async fn trip<const SECONDS: u64>(flow: Flow, (): ()) -> Result<String, Failure> {
         let sleep = |seconds| flow.sleep(Duration::from_secs(seconds));
@@ -122,6 +126,7 @@ fn a_timer_that_is_still_due_is_heard_beside_one_that_has_fired_too_early() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_is_one_whose_worker_changes_just_as_it_fires_with_another() {
     async fn trip<const SECONDS: u64>(flow: Flow, (): ()) -> Result<String, Failure> {
         let times = [20, 21, SECONDS, 40].map(|seconds| flow.sleep(Duration::from_secs(seconds)));
@@ -144,6 +149,7 @@ fn so_is_one_whose_worker_changes_just_as_it_fires_with_another() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_run_whose_timer_is_later_in_each_replay_pauses_and_goes_on_under_mended_code() {
     /// It stands for the system's clock.
     static SECONDS: AtomicU64 = AtomicU64::new(20);
@@ -167,6 +173,7 @@ fn a_run_whose_timer_is_later_in_each_replay_pauses_and_goes_on_under_mended_cod
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn each_of_several_builds_may_lengthen_a_timer_that_has_fired() {
     let (mut cluster, began) = change_to(build(trip::<200>));
     cluster.run_for(110 * SECOND);

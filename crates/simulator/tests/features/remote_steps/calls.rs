@@ -29,6 +29,7 @@ fn caught_in_a_call(order: Order, has_called: bool) -> (Shop, Run) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_charge_is_reported_truly_if_its_worker_dies_or_pauses_on_either_side_of_it_with_or_without_its_leader() {
     for case in 0..8 {
         let [has_called, is_paused, with_leader] = [1, 2, 4].map(|bit| case & bit > 0);

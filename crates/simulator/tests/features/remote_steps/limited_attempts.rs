@@ -55,6 +55,7 @@ fn an_answer_that_cannot_be_recorded_is_asked_for_again_only_by_another_build() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_last_attempt_whose_answer_cannot_be_recorded_pauses_its_run_and_a_kill_gives_the_answer() {
     let (mut shop, run) = answered_in_the_old_build(1);
     let old = shop.workers()[0];
@@ -68,6 +69,7 @@ fn a_last_attempt_whose_answer_cannot_be_recorded_pauses_its_run_and_a_kill_give
 
 /// The leader sees just the same if the new build would take this answer for another amount.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 #[should_panic(expected = "the deploy has left the run paused")] // Known issue: journal/bugs/unfit-record-repeats-call.md
 fn a_last_attempts_answer_is_recorded_by_a_new_build_that_reads_it_alike() {
     let (mut shop, run) = answered_in_the_old_build(1);

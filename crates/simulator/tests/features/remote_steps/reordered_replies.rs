@@ -3,6 +3,7 @@
 use super::{Verb::*, *};
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_order_of_a_lines_replies_loses_a_write() {
     let orders: [fn(&mut [&[u8]]); 4] = [
         |frames| frames.reverse(),

@@ -25,6 +25,7 @@ fn change_to(cluster: &mut Cluster, build: Build) {
 
 /// As when the lead passes to and fro in a rolling restart.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_row_keeps_every_write_while_builds_that_declare_it_flat_and_nested_take_turns() {
     for builds in [[FLAT, NESTED, FLAT, NESTED], [NESTED, FLAT, NESTED, FLAT], [FLAT, NESTED, NESTED, NESTED]] {
         for split_after in [None, Some(1), Some(2)] {

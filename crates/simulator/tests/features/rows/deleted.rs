@@ -5,6 +5,7 @@ use tidewater_protocol::{Request, ShardRequest};
 use super::*;
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_scan_crosses_a_long_stretch_of_deleted_rows_in_empty_pages_and_finds_the_rows_beyond() {
     for (application, table, name) in
         [(lodge::<false>(), FLAT_RATES, None), (lodge::<true>(), NESTED_RATES, Some("friday"))]

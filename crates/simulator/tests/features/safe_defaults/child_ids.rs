@@ -50,6 +50,7 @@ fn each_run_and_each_successor_has_children_of_its_own_which_a_replay_finds_agai
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_child_that_another_run_began_is_refused_whether_it_runs_sleeps_or_has_ended() {
     async fn named(flow: Flow, _: u32) -> Result<(), Failure> {
         flow.spawn(&ITEM, "item-20", &20).await?;

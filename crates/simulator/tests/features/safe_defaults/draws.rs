@@ -23,6 +23,7 @@ fn build<F: Future<Output = Result<bool, Failure>> + 'static>(code: fn(Flow, ())
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_new_draw_pauses_the_run_and_behind_a_patch_leaves_its_value_as_it_was() {
     linked_and_in_a_worker(|start| {
         let mut cluster = start(build(|flow, ()| approval(flow, false)));

@@ -41,6 +41,7 @@ async fn export(flow: Flow, is_timeout_inside: bool) -> Result<(), Failure> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_permit_lasts_until_a_step_that_timed_out_under_it_is_over() {
     for is_timeout_inside in [true, false] {
         linked_and_in_a_worker(|start| {

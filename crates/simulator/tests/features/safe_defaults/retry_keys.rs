@@ -66,16 +66,19 @@ async fn retry_a_call(flow: Flow, (): ()) -> Result<(), Failure> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_retry_keeps_its_key() {
     assert_keys(retry_a_call, &[502, 502], uses(&[3]));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_refusal_that_asks_for_a_new_key_gets_one_which_later_tries_keep() {
     assert_keys(retry_a_call, &[502, 402, 502], uses(&[2, 2]));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_retry_in_the_middle_of_a_chain_keeps_its_key() {
     async fn order(flow: Flow, (): ()) -> Result<(), Failure> {
         flow.retry(Retry::default(), || flow.call(&QUOTE, "ada", &100).then(&CHARGE, "ada")).await
@@ -84,6 +87,7 @@ fn a_retry_in_the_middle_of_a_chain_keeps_its_key() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_loop_by_hand_keeps_its_key_through_sleep_and_a_power_cut_and_the_next_charge_has_another() {
     async fn order(flow: Flow, (): ()) -> Result<(), Failure> {
         while flow.call(&CHARGE, "ada", &100).await.is_err() {
@@ -95,6 +99,7 @@ fn a_loop_by_hand_keeps_its_key_through_sleep_and_a_power_cut_and_the_next_charg
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_call_with_another_input_does_not_take_a_refused_calls_key() {
     async fn order(flow: Flow, (): ()) -> Result<(), Failure> {
         flow.call(&CHARGE, "ada", &100).await.unwrap_err();
@@ -104,6 +109,7 @@ fn a_call_with_another_input_does_not_take_a_refused_calls_key() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn equal_calls_that_are_retried_at_once_keep_a_key_each() {
     async fn order(flow: Flow, (): ()) -> Result<(), Failure> {
         let (one, other) = flow.join(retry_a_call(flow.clone(), ()), retry_a_call(flow.clone(), ())).await;

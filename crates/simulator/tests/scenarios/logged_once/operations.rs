@@ -19,6 +19,7 @@ fn restore(stage: &mut Stage, backup: &Backup) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_backup_is_not_complete_until_a_carried_step_is_in_its_own_shards_log() {
     let mut stage = with_leases(&[(ALPHA, GAMMA)]);
     stage.charge_on_a_carried_record("charged", [Put(1)]);

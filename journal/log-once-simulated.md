@@ -45,6 +45,10 @@ On real processes, `skylark chaos kill-carrier` passed four runs of four, with a
 
 On later builds, seeds 1,500 to 3,000 of the first sweep passed, and so did 300 more of each sweep of overrides, and the sweeps of questions and streams.
 
+**On `c59b21e2`, seeds 0 to 20,000 of the first sweep all passed,** in 22 minutes on five cores:
+
+    TIDEWATER_SEEDS=0..20000 cargo test --profile ci --workspace --all-features --test seeds -- chains_that_are_logged_once
+
 The scripted simulations of the eager protocol were run once with the setting too, and 14 of 424 failed. Those that were read had a premise that no longer holds, such as that a leader which cannot commit finishes no step, or how many entries ten steps take.
 
 ## What it found

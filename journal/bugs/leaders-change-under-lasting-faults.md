@@ -42,6 +42,8 @@ The leader did not, and was elected again within 150 ms of each handover, for as
 **The fix.** From its second try on, a leader that must leave does not stand for 10 s, while a voter reports a flush of between two fifths of an election timeout and 5 s. The others back off until the slow vote fits.
 With no such disk it stands at once, so that a shard with no possible successor is not kept waiting. With syncs of 1 to 2 s, such a move now takes 8 to 14 s, where it took a minute or more.
 
+That seed was the only failure among 9,000 fresh ones of the sweeps of lasting faults. After its fix, 6,000 passed, of which 2,000 had also been run before it.
+
 ## Tests
 
 `scenarios/futile_handovers.rs` has all three. With a successor whose syncs take 2 s, 18 to 23 leaders stepped down in two minutes, and now at most four do. The mutations `balance-at-any-price` and `leaver-outruns-its-successor` take the fixes out.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Loads a real cluster, harms its nodes and workers, records every exchange and outside call, and checks the record.
 
-    storm.py app|desk|skylark [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
+    storm.py app|bank|desk|skylark|topic [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
 
 `storm_check.py DIR/record.json` judges a kept record again, and `storm_doctor.py` shows that the checker can fail.
 It exits with 0 if all held, 1 if not, and 2 if it could not run. It needs `unshare`, `ip`, `ss` and `nft`.
@@ -17,19 +17,24 @@ import random
 import shutil
 import signal
 import sys
+from collections.abc import Callable
 
 sys.dont_write_bytecode = True
 import lab
-from lab import Cluster, now, run, say
+from lab import Cluster, Machine, now, run, say
 import storm_check
+from bank_load import Bank
 from desk_load import Desk
 from storm_loads import App, Shop
+from topic_load import Topic
 
 OF_NODES = ["kill"] * 4 + ["pause"] * 3 + ["cut", "cut", "deafen", "mute", "cut-link", "reset", "lossy", "terminate", "kill-two", "kill-all"]
 OF_NODES += ["copy", "slow-disk", "slow-links", "cut-and-kill", "cut-and-kill", "split", "strand", "strand"]
 OF_NODES += ["power-cut", "hold", "hold-and-restart", "pause-all"]
 OF_DISKS = ["empty", "age", "age", "kill-all-and-empty", "kill-all-and-age"]
 OF_WORKERS = ["kill-worker"] * 3 + ["pause-worker", "pause-worker", "cut-worker", "terminate-worker", "kill-all-workers", "unstaff"]
+# `all` leaves these out. They want one lane, and the last wants the load `bank`.
+BY_NAME = ["wake-alone", "wake-all-but-one", "wake-all-but-one-emptied", "restore-all"]
 
 
 class Storm:
@@ -98,7 +103,12 @@ class Storm:
     async def harm(self, kind, victims, span, fault):
         cluster, first = self.cluster, victims[0]
         others = [machine for machine in cluster.machines if machine not in victims]
-        if kind.startswith("pause"):
+        if kind.startswith("wake"):
+            mend = await self.wake_deposed(first, victims[1:], is_emptied="emptied" in kind)
+        elif kind == "restore-all":
+            await self.restore()
+            mend = lambda: None
+        elif kind.startswith("pause"):
             for victim in victims:
                 victim.signal(signal.SIGSTOP)
             mend = lambda: [it.signal(signal.SIGCONT) for it in victims]
@@ -157,6 +167,42 @@ class Storm:
         if self.options.gentle or self.options.heals:
             await cluster.heal()
 
+    async def wake_deposed(self, leader: Machine, others: list[Machine], is_emptied: bool) -> Callable[[], None]:
+        """It sleeps while others take over, and wakes to hear only its clients, and any first other, which has just restarted."""
+        cluster, witness = self.cluster, others[:1]
+        leader.signal(signal.SIGSTOP)
+        rejoin = cluster.isolate(leader)
+        await asyncio.sleep(self.dice.choice([0.5, 1, 2.5]))
+        if witness:
+            await cluster.kill(*witness)
+            if is_emptied and not self.has_bad_disk:
+                self.has_bad_disk = True
+                await self.tamper(witness[0], "empty")
+                self.watcher = asyncio.ensure_future(self.await_good_disks())
+            near = [leader, *witness]
+            reunite, rejoin = rejoin, cluster.cut(pair for a in near for b in cluster.machines if b not in near for pair in ((a, b), (b, a)))
+            reunite()
+            cluster.start(*witness)
+            await asyncio.sleep(self.dice.choice([0, 0.5, 1]))
+        leader.signal(signal.SIGCONT)
+        return rejoin
+
+    async def restore(self) -> None:
+        """Backs up under load, and goes on with a new cluster. What was answered or called since the backup began no longer binds."""
+        cluster, began = self.cluster, now()
+        backup = f"{cluster.root}/backup"
+        shutil.rmtree(backup, ignore_errors=True)
+        if (await run(cluster.program, "backup", "--dir", cluster.machines[0].folder, "--out", backup))[0]:
+            say("    the backup has failed, so nothing is restored")
+            return
+        await cluster.kill(*cluster.machines, *cluster.workers)
+        await asyncio.sleep(0.5)
+        for e in cluster.client.record:
+            e.status = 0 if e.got > began else e.status
+        for call in self.load.calls:
+            call["is_void"] = call.get("is_void") or call["at"] > began
+        await cluster.begin_from(backup)
+
     async def tamper(self, machine, kind):
         copy = f"{machine.folder}.copy"
         self.cluster.keep_log(machine)
@@ -180,7 +226,7 @@ class Storm:
 async def play(root):
     gc.disable()
     say(" ".join(sys.argv[1:]) + f" (seed {options.seed})")
-    load = {"app": App, "desk": Desk, "skylark": Shop}[options.load](0 if options.gentle else options.mishaps)
+    load = {"app": App, "bank": Bank, "desk": Desk, "skylark": Shop, "topic": Topic}[options.load](0 if options.gentle else options.mishaps)
     flags = ["--flush-ms", str(options.flush_ms), "--threads", str(options.threads), *load.flags, *options.up.split()]
     cluster = Cluster(load.program, root, options.machines or options.replicas, options.replicas, options.shards, flags)
     cluster.has_fake_clocks, os.environ["STORM_BALLAST"] = options.clocks, str(options.ballast)
@@ -218,11 +264,11 @@ async def play(root):
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("load", choices=["app", "desk", "skylark"])
+parser.add_argument("load", choices=["app", "bank", "desk", "skylark", "topic"])
 parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults, but not their timing")
 for name, default in {"seconds": 45, "rate": 0, "replicas": 3, "machines": 0, "shards": 2, "threads": 2, "flush-ms": 8}.items():
     parser.add_argument(f"--{name}", type=int, default=default)
-parser.add_argument("--faults", default="all", help=f"`all`, `none`, or some of {', '.join(dict.fromkeys(OF_NODES + OF_DISKS + OF_WORKERS))}")
+parser.add_argument("--faults", default="all", help=f"`all`, `none`, or some of {', '.join(dict.fromkeys(OF_NODES + OF_DISKS + OF_WORKERS + BY_NAME))}")
 parser.add_argument("--spans", type=json.loads, default=[0, 0.05, 0.2, 0.5, 1, 2, 3, 7], help="how long a fault lasts, in seconds")
 parser.add_argument("--gap", type=float, default=3, help="the longest pause between faults, in seconds")
 parser.add_argument("--lanes", type=int, default=2, help="how many faults may be in force at once")

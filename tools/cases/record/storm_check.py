@@ -590,7 +590,9 @@ def check(record):
     for e in exchanges:
         if e.path == "/v1/cluster" and e.status == 200:
             demand("P65 P250: no replica diverges, with one bad disk at most", not any(it.get("diverged") for it in e.reply["shards"]), e)
-    {"app": AppCheck, "desk": DeskCheck, "skylark": check_skylark}[record["load"]](record, exchanges, demand)
+    from bank_check import BankCheck  # It builds on this module.
+
+    {"app": AppCheck, "bank": BankCheck, "desk": DeskCheck, "skylark": check_skylark, "topic": BankCheck}[record["load"]](record, exchanges, demand)
     return demand
 
 

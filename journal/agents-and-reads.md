@@ -21,11 +21,13 @@ With 4 KB more a call, a linked run failed at call 183 or a little later. A work
   Such an input must be the very same JSON. Python writes some floats differently with `msgspec` than without.
 
 **A wrong guess:** we took the log for most of the memory of 100 agents. On nodes of 2 GiB, whose logs may keep only 128 MB, the peak fell from 2.7 to only 2.4 GB.
+Answered intents also kept their entries, through the queue of dedup records. Dropping them when that is cleaned gave 2.11 and 2.04 GB, against 2.26 and 2.40.
 
 ## A large value
 
 A text that a client sent and a step saved was logged in the run's start, in the chain's input and in the row. The first large input of a step is now a delta against the run's own, which removes the second.
 The other two are both stored: the ending keeps its input to judge a retry, and the row is another shard's. The generated routes now take 1 MiB.
+A body with spaces in it is hashed to compare it with what its type wrote, which took 18% of such a run, a byte at a time. Passing over strings with `memchr` gave 62 and 69 ms of CPU, against 68 and 78.
 
 ## Reads
 

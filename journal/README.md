@@ -217,6 +217,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [simulation](simulation.md) | The simulator, and what it found |
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |
+| [newcomer-2](newcomer-2.md) | A new user's billing service under faults, and other forms of the unsafe defaults |
 | [stalls-on-a-crowded-host](stalls-on-a-crowded-host.md) | Why one of its scenarios needs room |
 | attacks on [saved work](attacks-on-saved-work.md), [answers](attacks-on-answers.md), [nodes](attacks-on-nodes.md) and [progress](attacks-on-progress.md) | What fresh readers tried against the fixes, and what held |
 | [attacks on the fixes of the wrong answers](attacks-on-the-fixes.md) | Where two new features met: eight findings, and what held |

@@ -2,6 +2,7 @@
 
 The goal was that [the known issues](../docs/known-issues.md) hold no loss or wrong answer that an ordinary user can meet under the defaults. **It is not wholly met.** Of the 20 rows, ordinary code can meet three with no fault,
 and two more need only a common fault. None of the three loses data or charges twice. The verdicts are model-labelled, from each bug's page and test.
+Those counts leave out what [a later test](newcomer-2.md#other-forms-of-the-unsafe-defaults) found. Ordinary code meets those with no fault or with one replay, and one of them can charge twice.
 
 ## An ordinary user can meet these
 

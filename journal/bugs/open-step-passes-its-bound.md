@@ -1,0 +1,23 @@
+# A step that is still running stops counting against a permit, or against a map's bound
+
+**Open.** Wrong answer.
+
+## How it showed
+
+[A new user's test](../newcomer-2.md) ran steps of a second under bounds of one.
+
+| the code | ran at once |
+|---|--:|
+| Python: `asyncio.gather(slow(), fails())` or `asyncio.wait(…, timeout=)` inside `flow.acquire` | 3 of 3 |
+| TypeScript: `Promise.all([slow(), fails()])` or `Promise.race` inside `flow.withPermit` | 3 of 3 |
+| All three languages: `flow.map` of a step that passes its deadline, and whose code cannot be dropped | every item |
+
+The bound held with `wait_for`, `flow.timeout`, `flow.race`, Rust's `try_join`, a `time_limit` in place of the deadline, and a `limit` on the step itself.
+
+## Cause
+
+These are inferred from the behaviour. A permit waits for the steps that were given up when its block ends, and those combinators give theirs up later. A map's part takes its next item once the last is given up, and not once it has ended.
+
+## Test
+
+`test_a_permit_outlasts_the_other_step_of_a_failed_gather` and `test_a_map_keeps_its_bound_when_an_item_passes_its_deadline`, in `sdks/python/tests/test_ordinary_code.py`.

@@ -24,7 +24,7 @@ The application's code ran as it was first written. The tests and the stream's r
 | steps in PostgreSQL | A test that drops the schema `tidewater` makes every later step of that process fail, since the table is made once. |
 
 Lesser faults: a mistyped database URL shows as a step `under way` with no error for 30 s, though the worker logs it. `sdks/package --help` prints the help of `mkdir`, and starts a build.
-A TypeScript step of two parameters that is mapped over pairs gets the pair and `undefined`, where Python's run pauses.
+A TypeScript step of two parameters that was mapped over pairs got the pair and `undefined`. It is now refused.
 
 ## Under faults
 

@@ -31,6 +31,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [On a small node, refusals take more than their share](refusals-pass-their-share.md) |
+| Broken promise | [A machine that is still behind gets its leaders back after five seconds](leads-while-behind.md) |
 | Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |

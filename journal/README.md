@@ -212,6 +212,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 |---|---|
 | [ownership](ownership.md) | Who owns a shard's state, and showing that a refactor changed nothing |
 | [test-tiers](test-tiers.md) | Quick and slow tests, CI side by side, and building outside the checkout |
+| [manual](manual.md) | The shape of the manual, what was cut, and how CI runs its examples |
 | [checks](checks.md) | Deliberate bugs as switches, the check before a merge, the order of CI, and fixed versions |
 | [counts](counts.md) | Counting what a checkout costs, in the simulator and under callgrind |
 | [simulation](simulation.md) | The simulator, and what it found |

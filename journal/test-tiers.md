@@ -18,6 +18,32 @@ From a cold clone on two cores, with the registry's packages already fetched, `c
   so CI compares the tests that it runs with `.ci/tests.txt`.
 - **Two tests of floods on the ingress failed unoptimised.** Moving only their module broke the build of its neighbours, which share its fixtures, so all of the ingress's socket tests moved.
 
+## Again for 0.2.0
+
+By then a cold `cargo test` on two cores took 30.9 CPU-minutes, and 18.5 minutes. All figures here are from a host with a load of 60 to 100 on 32 cores, so judge by CPU, which such a load inflates by an unknown part.
+The build was 21 minutes, and 11.4 of them went on the three optimised crates, each of which is compiled once more for its unit tests.
+
+| CPU-seconds | protocol | SDK | SDK's tests | running `features` |
+|---|--:|--:|--:|--:|
+| as it was | 205 | 93 | 234 | 243 |
+| `lto = "off"` | 140 | 67 | | 279 |
+| and four codegen units | 134 | 64 | | 262 |
+| and the SDK and the types unoptimised | 124 | 20 | 44 | 292 |
+
+We had expected the SDK's optimisation to matter, and it gave a tenth. A profile of the last row had 11% of its samples in the protocol, and the rest spread thinly over generic code that the unoptimised simulator instantiates.
+Optimising the simulator would also optimise its tests, which are the largest crates, so that was not tried.
+
+| whole runs, from a fresh clone | CPU-minutes | minutes |
+|---|--:|--:|
+| as it was | 30.9 | 18.5 |
+| `lto = "off"`, the SDK unoptimised, and 106 simulations of over a second in the slow tier | 23.2 | 14.4 |
+| **also 80 more of over 0.6 s, and the sweep of 100 generated applications** | **19.5** | 12.4 |
+
+The last run also had that day's new features. Its two cores were shared with other builds, and **ten minutes have not been seen on a quiet machine.** The price is that the check before a merge skips those simulations too, unless it is given `long`.
+
+The demo's build took 29.2 CPU-minutes with `--release`, 18.3 at level 2 with no link-time optimisation or debug lines, and 17.1 at level 1. The profile `demo` is the second.
+On two cores both it and the release build passed the demo, in 73 s, and speculation gained 7.8 and 8.0 times.
+
 ## CI
 
 | option | verdict |

@@ -28,7 +28,7 @@ A search found the rest:
 
 ## What a panic means
 
-[The table](../docs/coding/faulty-code.md#panics) is in the guide. The choices that were not obvious:
+[The table](../docs/reference/faulty-code.md#panics) is in the guide. The choices that were not obvious:
 
 - **Before a call.** An effect's input is read once before its intent is logged, which is the last time that the step can simply
   fail. It costs a decoding for each call, which was not measured. Failing at the call instead, as we did, leaves a gap: after a

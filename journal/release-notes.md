@@ -148,7 +148,7 @@ The tools that build and open old releases still name them by commit.
   `worker-token` makes a token for given services, and `workers`, `status` and the metrics show who is connected.
 - **`tidewater` is a server with no application in it.** A worker [adds its own services](../docs/operating/catalog.md) to any running cluster, and the generated routes and `openapi.json` follow.
   `Application::remote` moves a linked service to workers, with its rows. `services` lists all services.
-- A worker with a core to itself can [poll](../docs/operating/workers.md#latency), which shortens its round trips. `Handler::slow` and `Handler::reading_outside` let a Rust handler [block in a worker](../docs/operating/workers.md#handlers-in-rust).
+- A worker with a core to itself can [poll](../docs/operating/workers.md#latency), which shortens its round trips. `Handler::slow` and `Handler::reading_outside` let a Rust handler [block in a worker](../docs/reference/rust-workers.md#handlers).
 - In Rust, [`HttpClient`](../docs/reference/http.md#choosing-an-ingress) reaches a cluster from any program, and `Elsewhere` names another program's step. The Rust SDK is now the crate `tidewater-sdk`, which applications still use through `tidewater`.
 - [The worker protocol](../sdks/protocol/PROTOCOL.md) is documented, and [one conformance suite](../sdks/conformance/README.md) covers all three languages.
 - The simulator has workers, which it kills, pauses and replaces. Set `Workload::RUNS_IN_WORKERS` to have a sweep run one seed in ten again with them.

@@ -79,7 +79,7 @@ Four of the simulator's tests of load still refuse work when all code is in two 
 
 ## What differs from linked code
 
-All of the simulator's stories of features were played with their code in workers. [The manual](../docs/operating/workers.md#rust-workflows-in-a-worker) lists the differences, and `features/remote_runs/other_stories.rs` keeps 22 of the modules playing both ways.
+All of the simulator's stories of features were played with their code in workers. [The manual](../docs/reference/rust-workers.md#workflows) lists the differences, and `features/remote_runs/other_stories.rs` keeps 22 of the modules playing both ways.
 
 ## Checked
 

@@ -30,7 +30,7 @@ An independent test of these fixes, before their release. The scripts are in `to
 ## A crashing route bars the application's other routes
 
 - **Kind:** promise. It is new.
-- **Promise:** only the code that crashed is held back (docs/coding/faulty-code.md).
+- **Promise:** only the code that crashed is held back (docs/reference/faulty-code.md).
 - **Trigger:** `GET /v1/reports/{id}` crashes on four requests. `GET /v1/orders/{id}` then gets 503 at every ingress.
 - **Cause:** all of an application's own routes with one method and one number of segments are one class.
 - **Script:** `crashing_route_bars_others.py`. Every time.

@@ -15,7 +15,7 @@ It is metered billing, in Python, with a rating service in TypeScript.
 | tests | nine on a `Simulation`, with mocks, skipped time and `crash_everywhere` |
 | a repair | a division by zero paused a serial key. `settle` freed one run, and `check` and a deploy freed the next. All four runs kept their order |
 
-The application's code ran as it was first written. The tests and the stream's reader did not, for these reasons:
+The application's code ran as it was first written. The tests and the stream's reader did not, for these reasons, which the manual now covers:
 
 | page | fault |
 |---|---|
@@ -28,7 +28,7 @@ A TypeScript step of two parameters that was mapped over pairs got the pair and 
 
 ## Under faults
 
-Three nodes, four workers and the clients shared two cores. Every few seconds a node or a worker was killed or paused, a worker was stopped, all the nodes were killed, or the database's connections were cut. PostgreSQL itself was never killed, and no network was cut.
+Three nodes, four workers and the clients shared two cores. Every few seconds a node or a worker was killed or paused, a worker was stopped, all the nodes were killed, or the database's connections were cut. PostgreSQL itself was crashed only once, in the last run, and no network was cut.
 The tables have no unique keys, so a repeat would show.
 
 | flush, ms | seconds | faults | serial runs | items mapped | disputes | wrong |
@@ -36,9 +36,12 @@ The tables have no unique keys, so a repeat would show.
 | 20 | 60 | 14 | 2,157 | 19,460 | 73 | 0 |
 | 100 | 90 | 24 | 1,731 | 18,060 | 67 | 0 |
 | 8 | 90 | 17 | 2,252 | 22,020 | 76 | 0 |
+| 50 | 120 | 31 | 7,244 | 82,650 | 340 | 0 |
+| 20 | 60 | 17 | 4,855 | 35,500 | 171 | 0 |
 
 Each transaction took effect once. Each key's runs entered and left in the order of their starts. Each map did every item once, named just the items that failed, and had four at once at most; the handler's bound was not measured.
 No query, answer or stream took back what it had shown. As a control, the same check found 21 faults in six seconds of a build with no `serial_by` and a bound of five.
+With no faults, a serial key's turn also outlasted an undo, a cancellation and the open step of a failed `gather`.
 
 ## Other forms of the unsafe defaults
 
@@ -50,6 +53,6 @@ No query, answer or stream took back what it had shown. As a control, the same c
 | 4. No real clock or draws | Imported names, `arrow`, `dayjs`, `uuid4`, most of `random` | [Stored functions and some libraries](bugs/real-clock-gets-through.md) |
 | 5. A function that does not fit is refused | Lambdas, generators, swapped parameters, results whose type JSON lacks | [Wrapped and bound functions](bugs/wrapped-function-gets-a-call.md) |
 | 6. Children's ids | Twin children, spawns, maps, `continue_as`, one id in two workflows, an id that is taken | |
-| 7. Values | Dropped fields in lists, maps and unions; nested nullable defaults; defaults by the day | [A fallback for an unknown variant](bugs/fallback-rewrites-a-variant.md) |
+| 7. Values | Dropped fields in lists, maps and unions; nested nullable defaults; defaults by the day; in Python, a repeated request after its type gained defaults | [A fallback for an unknown variant](bugs/fallback-rewrites-a-variant.md) |
 
-Python and TypeScript had all seven kinds. Rust had kinds 2, 3, 6 and 7, in a worker only. **Not tried:** Rust's kinds 1, 4 and 5, linked Rust, at-most-once effects, restores, a repeated request after its type gains a default, and the Kafka consumer.
+Python and TypeScript had all seven kinds. Rust had fewer forms: kind 1 in its client's `run` and `ask`, and kinds 2, 3, 6 and 7 in a worker. **Not tried:** Rust's kinds 4 and 5, linked Rust, at-most-once effects, restores, and the Kafka consumer.

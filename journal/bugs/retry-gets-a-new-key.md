@@ -15,6 +15,12 @@ A loop around the step itself kept the key, also after its attempts were used up
 
 A key is passed on only from a refused call, and only within one run. [The guide](../../docs/coding/outside-calls.md#idempotent) says that any other call has a new key.
 
+## Why it stays
+
+- The retry leaves before the first call's result, and only a result brings the key home.
+- A call is interrupted by its key, so stopping the loser would stop the retry. The loser's undo would also reverse the one shared charge.
+- Holding the retry until the loser is back would change replays, and hang behind a call that cannot be interrupted.
+
 ## Test
 
 `test_a_child_that_is_tried_again_keeps_its_calls_key`, in `sdks/python/tests/test_ordinary_code.py`. The timeout's form has none.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Loads a real cluster, harms its nodes and workers, records every exchange and outside call, and checks the record.
 
-    storm.py app|bank|desk|skylark|topic [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
+    storm.py app|bank|desk|shapes|skylark|topic [--replicas 5] [--faults none|KIND,KIND] [--seconds 45] [--seed N] [--keep DIR]
 
 `storm_check.py DIR/record.json` judges a kept record again, and `storm_doctor.py` shows that the checker can fail.
 It exits with 0 if all held, 1 if not, and 2 if it could not run. It needs `unshare`, `ip`, `ss` and `nft`.
@@ -25,6 +25,7 @@ from lab import Cluster, Machine, now, run, say
 import storm_check
 from bank_load import Bank
 from desk_load import Desk
+from shapes_load import Shapes
 from storm_loads import App, Shop
 from topic_load import Topic
 
@@ -33,7 +34,7 @@ OF_NODES += ["copy", "slow-disk", "slow-links", "cut-and-kill", "cut-and-kill", 
 OF_NODES += ["power-cut", "hold", "hold-and-restart", "pause-all"]
 OF_DISKS = ["empty", "age", "age", "kill-all-and-empty", "kill-all-and-age"]
 OF_WORKERS = ["kill-worker"] * 3 + ["pause-worker", "pause-worker", "cut-worker", "terminate-worker", "kill-all-workers", "unstaff"]
-# `all` leaves these out. They want one lane, and the last wants the load `bank`.
+# `all` leaves these out. They want one lane, and the last wants `bank` or `shapes`.
 BY_NAME = ["wake-alone", "wake-all-but-one", "wake-all-but-one-emptied", "restore-all"]
 
 
@@ -226,7 +227,7 @@ class Storm:
 async def play(root):
     gc.disable()
     say(" ".join(sys.argv[1:]) + f" (seed {options.seed})")
-    load = {"app": App, "bank": Bank, "desk": Desk, "skylark": Shop, "topic": Topic}[options.load](0 if options.gentle else options.mishaps)
+    load = {"app": App, "bank": Bank, "desk": Desk, "shapes": Shapes, "skylark": Shop, "topic": Topic}[options.load](0 if options.gentle else options.mishaps)
     flags = ["--flush-ms", str(options.flush_ms), "--threads", str(options.threads), *load.flags, *options.up.split()]
     cluster = Cluster(load.program, root, options.machines or options.replicas, options.replicas, options.shards, flags)
     cluster.has_fake_clocks, os.environ["STORM_BALLAST"] = options.clocks, str(options.ballast)
@@ -264,7 +265,7 @@ async def play(root):
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("load", choices=["app", "bank", "desk", "skylark", "topic"])
+parser.add_argument("load", choices=["app", "bank", "desk", "shapes", "skylark", "topic"])
 parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the faults, but not their timing")
 for name, default in {"seconds": 45, "rate": 0, "replicas": 3, "machines": 0, "shards": 2, "threads": 2, "flush-ms": 8}.items():
     parser.add_argument(f"--{name}", type=int, default=default)

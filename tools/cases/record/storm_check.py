@@ -590,9 +590,11 @@ def check(record):
     for e in exchanges:
         if e.path == "/v1/cluster" and e.status == 200:
             demand("P65 P250: no replica diverges, with one bad disk at most", not any(it.get("diverged") for it in e.reply["shards"]), e)
-    from bank_check import BankCheck  # It builds on this module.
+    # These build on this module.
+    from bank_check import BankCheck
+    from shapes_check import check_shapes
 
-    {"app": AppCheck, "bank": BankCheck, "desk": DeskCheck, "skylark": check_skylark, "topic": BankCheck}[record["load"]](record, exchanges, demand)
+    {"app": AppCheck, "bank": BankCheck, "desk": DeskCheck, "shapes": check_shapes, "skylark": check_skylark, "topic": BankCheck}[record["load"]](record, exchanges, demand)
     return demand
 
 

@@ -11,7 +11,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A row of folder format 13 is shared by the keys of its slot](old-row-is-shared.md) |
 | Wrong answer | [A limit is passed by uses that its queue cannot see](limits-miss-unseen-uses.md) |
 | Wrong answer | [A list without inputs or identities cannot tell two calls apart](lists-that-say-too-little.md) |
-| Wrong answer | [A step that is still running can stop counting against a permit or a map's bound](open-step-passes-its-bound.md) |
 | Wrong answer | [A loop that tries again after a timeout, or tries a child again, gets a new idempotency key](retry-gets-a-new-key.md) |
 | Wrong answer | [Some ways to read the clock or draw a number differ in a replay](real-clock-gets-through.md) |
 | Wrong answer | [An effect's function can be given a `Call` as its second argument](wrapped-function-gets-a-call.md) |
@@ -159,6 +158,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [An untagged list dropped a field that a namesake vouched for](untagged-list-drops-field.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](verdicts-delete-data.md) |
 | Lost data | [A loser's undo reversed the winner in silence, if either worked through a child](winner-reversed-through-grandchild.md) |
+| Wrong answer | [A step that is still running stopped counting against a permit or a map's bound](open-step-passes-its-bound.md) |
 | Wrong answer | [One build's answer was recorded by another, and declined cards were reported as paid](answer-crosses-builds.md) |
 | Wrong answer | [A run that was cancelled while paused charged once its code was mended](cancelled-run-charges.md) |
 | Wrong answer | [After a restore, a child's try got an earlier child's refusal](childs-old-refusal.md) |

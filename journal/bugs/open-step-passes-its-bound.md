@@ -1,6 +1,6 @@
 # A step that is still running stops counting against a permit, or against a map's bound
 
-**Open.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -16,8 +16,15 @@ The bound held with `wait_for`, `flow.timeout`, `flow.race`, Rust's `try_join`, 
 
 ## Cause
 
-These are inferred from the behaviour. A permit waits for the steps that were given up when its block ends, and those combinators give theirs up later. A map's part takes its next item once the last is given up, and not once it has ended.
+A permit waited for the steps that were given up when its block ended, and those combinators give theirs up later. A map's part took its next item once the last was given up, and not once it had ended.
+
+## The fix
+
+The Python and TypeScript SDKs note the chains that code sends under a permit, and give it back only when those are over. The node cannot do that, since it does not know which of a run's branches sent a chain.
+A patch of the SDK's own keeps the old rule for a run that has already given such a permit back. Children are left out, as one that needs the same permit would wait for ever.
+
+A part whose step has a deadline interrupts no call, and waits for the attempt under way. The cost is that a deadline in a map no longer ends a call that hangs.
 
 ## Test
 
-`test_a_permit_outlasts_the_other_step_of_a_failed_gather` and `test_a_map_keeps_its_bound_when_an_item_passes_its_deadline`, in `sdks/python/tests/test_ordinary_code.py`.
+`test_a_permit_outlasts_the_other_step_of_a_failed_gather` and `test_a_map_keeps_its_bound_when_an_item_passes_its_deadline`, in `sdks/python/tests/test_ordinary_code.py`, and `sdks/typescript/test/permits.test.js`.

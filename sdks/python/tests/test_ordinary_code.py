@@ -1,4 +1,4 @@
-"""Wrong answers that ordinary code still gets. Each test asks for the right one, and is expected to fail."""
+"""Wrong answers that ordinary code has got. Each test asks for the right one. Those with a mark are expected to fail."""
 
 import asyncio
 import contextlib
@@ -42,7 +42,6 @@ class Overlap:
             self.ended.set()
 
 
-@known_issue("open-step-passes-its-bound")
 def test_a_permit_outlasts_the_other_step_of_a_failed_gather() -> None:
     reports, overlap = Service("reports"), Overlap()
     tenants, export = reports.limiter("tenants", Limit(concurrency=1)), reports.step(overlap.call)
@@ -65,7 +64,6 @@ def test_a_permit_outlasts_the_other_step_of_a_failed_gather() -> None:
     assert not overlap.is_seen
 
 
-@known_issue("open-step-passes-its-bound")
 def test_a_map_keeps_its_bound_when_an_item_passes_its_deadline() -> None:
     billing, overlap = Service("billing"), Overlap()
     send = billing.step(deadline=10)(overlap.call)

@@ -8,6 +8,7 @@
 import { promiseHooks } from "node:v8";
 
 import type { Branch } from "./branch.js";
+import type { HeldPermit } from "./permits.js";
 
 /** A set of commands' results, in which bit N stands for command N. */
 export type Results = bigint;
@@ -38,6 +39,8 @@ export interface Context {
   followsJob: boolean;
   /** Whether this code has begun a job that earlier code of its own branch had asked for. */
   hasBegunOwnJob: boolean;
+  /** Those whose work has set this code off. */
+  permits: readonly HeldPermit[] | undefined;
 }
 
 const CONTEXT = Symbol("workflow context");
@@ -69,6 +72,7 @@ function newContext(owner: Branch, awaited?: Tracked): Context {
     isAdopted: false,
     followsJob: false,
     hasBegunOwnJob: false,
+    permits: current?.permits,
   };
   current?.owner.addContext(context);
   return context;
@@ -177,6 +181,17 @@ export function runAs<T>(owner: Branch, code: () => T): T {
     return code();
   } finally {
     current = outer;
+  }
+}
+
+/** Calls the code, which is under this permit with all that it sets off. */
+export function runUnder<T>(permit: HeldPermit, code: () => T): T {
+  const [context, outer] = [current, current?.permits];
+  if (context) context.permits = [...(outer ?? []), permit];
+  try {
+    return code();
+  } finally {
+    if (context) context.permits = outer;
   }
 }
 

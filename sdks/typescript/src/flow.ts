@@ -3,7 +3,7 @@
 import { fractionOf, replaceClocksAndDraws, uuidOf } from "./ambient.js";
 import { Branch } from "./branch.js";
 import { TASK_OF, wrapCombinators } from "./combinators.js";
-import { runAs, trackPromises } from "./context.js";
+import { runAs, runUnder, trackPromises } from "./context.js";
 import {
   Abandoned,
   defect,
@@ -18,6 +18,7 @@ import {
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
 import { batchOf, type FailedItem, failedItems, type KeyedMapOptions, type MapOptions, type Mappable } from "./map.js";
+import { HeldPermit, PERMITS_OUTLAST_OPEN_STEPS } from "./permits.js";
 import type { PlainStep } from "./plain.js";
 import { Asked, checkQuestion, type Question } from "./questions.js";
 import { Run } from "./run.js";
@@ -305,10 +306,11 @@ export class Flow {
   async withPermit<T>(limiter: Limiter, { key }: { key: string }, work: () => PromiseLike<T>): Promise<T> {
     const permit = this.#run.open("acquire", [this.#flags, limiter.name, checkedText(key)], limiter.name);
     await permit;
+    const held = new HeldPermit(() => permit.giveUp?.(false));
     try {
-      return await work();
+      return await runUnder(held, work);
     } finally {
-      permit.giveUp?.(false);
+      held.endWork(() => this.#run.patch(PERMITS_OUTLAST_OPEN_STEPS, { mayBeNew: true, isRequired: false }));
     }
   }
 

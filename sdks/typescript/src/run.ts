@@ -11,6 +11,7 @@ import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure 
 import type { Flow } from "./flow.js";
 import { BadValue, hasUndefined, type Json, replaced } from "./json.js";
 import { pin, withPinned } from "./pinned.js";
+import type { HeldPermit } from "./permits.js";
 import { Receipts, type Steps } from "./receipts.js";
 import { ReplayedInputs } from "./replayed-inputs.js";
 import { afterTurns, atRest } from "./rest.js";
@@ -39,6 +40,8 @@ interface Wait {
   steps: Steps;
   /** Only a wait for a question has these. */
   present: Present | undefined;
+  /** Those that a chain was sent under. */
+  permits: readonly HeldPermit[] | undefined;
   sendAgain: () => void;
 }
 
@@ -220,6 +223,7 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    if (wait.permits) for (const permit of wait.permits) permit.noteOver(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork) this.#receipts.noteResult(number, wait.steps);
     if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
@@ -322,12 +326,15 @@ export class Run {
       this.command([kind, number, ...details]);
       this.#waits.set(number, wait);
     };
-    const wait = { name, schema, task, isWork, kind, steps, present, sendAgain };
+    const permits = kind === "chain" ? currentContext()?.permits : undefined;
+    if (permits) for (const permit of permits) permit.noteSent(number);
+    const wait = { name, schema, task, isWork, kind, steps, present, permits, sendAgain };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);
       if (this.#waits.delete(number)) {
         this.command(["drop", number]);
+        if (permits) for (const permit of permits) permit.noteOver(number);
         if (isAwaitedElsewhere) task.settle(false, abandoned());
       } else if (this.#held.has(number)) {
         // A step that a plain promise passes on is left to the run's end. A signal must reach the next wait.

@@ -17,6 +17,7 @@ from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, rep
 from ._groups import watch_groups
 from ._json import BadValue, Codec, Json, LossyValue, text
 from ._map import FailedItem, failed_items, map_details
+from ._permits import HELD, PATCH, HeldPermit
 from ._questions import Asked, Question, checked_question, take_question
 from ._run import ACCOUNTED_FOR, JOINING, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
@@ -144,13 +145,15 @@ class Chain(Generic[First, Last]):
 class _Permit:
     def __init__(self, run: Run, *details: Json) -> None:
         self._run, self._details = run, details
-        self._numbers: list[int] = []
+        self._held: list[HeldPermit] = []
 
     async def __aenter__(self) -> None:
-        self._numbers.append(await self._run.acquire(*self._details))
+        permit = HeldPermit(functools.partial(self._run.release, await self._run.acquire(*self._details)))
+        self._held.append(permit)
+        HELD.set((*(it for it in HELD.get() if not it.has_block_ended), permit))
 
     async def __aexit__(self, *_: object) -> None:
-        self._run.release(self._numbers.pop())
+        self._held.pop().end_block(lambda: not self._run.is_over and self._run.patch(PATCH, is_required=False))
 
 
 def _own_codec(value: object) -> Codec:

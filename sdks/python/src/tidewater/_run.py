@@ -20,6 +20,7 @@ from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_b
 from ._generators import finalize
 from ._json import Codec, Json
 from ._kept_coroutines import kept_coroutines, running_frames
+from ._permits import HELD
 from ._receipts import Receipts
 from ._replayed_inputs import ReplayedInputs
 from ._results import Numbers, Results, each
@@ -245,6 +246,9 @@ class Run(Ambient, asyncio.AbstractEventLoop):
             for receipt in self._receipts.before(details[2], self.results, task.known_results()):
                 self.command("patch", receipt, False)
         number = self._open(result, kind, *details)
+        permits = HELD.get() if kind == "chain" else ()
+        for permit in permits:
+            permit.note_sent(number)
         if kind == "child":
             self._children.open[number] = kind, number, *details
         if task:
@@ -271,6 +275,8 @@ class Run(Ambient, asyncio.AbstractEventLoop):
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
             self._children.open.pop(number, None)
+            for permit in permits:
+                permit.note_over(number)
             if kind == "chain":
                 self._receipts.note_result(number, details[2])
         if kind not in ("sleep", "compensate"):

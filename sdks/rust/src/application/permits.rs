@@ -124,6 +124,11 @@ impl Permits {
         uncovered.map(|(&position, _)| position).collect()
     }
 
+    /// No call of the run is interrupted from now on, as if it had asked for a permit.
+    pub fn hold_calls_to_their_ends(&mut self) {
+        self.books();
+    }
+
     pub fn is_in_use(&self) -> bool {
         self.books.is_some()
     }

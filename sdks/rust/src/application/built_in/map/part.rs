@@ -113,7 +113,11 @@ impl<'a> Part<&'a RawValue> {
             }
         };
         let Some(deadline) = self.deadline_ms.map(Duration::from_millis) else { return tries.await };
-        flow.timeout(deadline, Own { future: tries }).await?.ok_or_else(|| past_deadline(name))
+        // An interrupted call's code may go on, and would pass the map's bound. So the attempt under way is waited for.
+        flow.exchange().permits.hold_calls_to_their_ends();
+        let in_time = flow.timeout(deadline, Own { future: tries }).await;
+        flow.wait_for_each(|exchange| exchange.usage.under_way().next()).await;
+        in_time?.ok_or_else(|| past_deadline(name))
     }
 }
 

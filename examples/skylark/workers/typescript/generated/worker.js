@@ -1032,7 +1032,8 @@ function newContext(owner, awaited) {
     adopter: void 0,
     isAdopted: false,
     followsJob: false,
-    hasBegunOwnJob: false
+    hasBegunOwnJob: false,
+    permits: current?.permits
   };
   current?.owner.addContext(context);
   return context;
@@ -1124,6 +1125,15 @@ function runAs(owner, code) {
     return code();
   } finally {
     current = outer;
+  }
+}
+function runUnder(permit, code) {
+  const [context, outer] = [current, current?.permits];
+  if (context) context.permits = [...outer ?? [], permit];
+  try {
+    return code();
+  } finally {
+    if (context) context.permits = outer;
   }
 }
 function resultsReceived() {
@@ -2316,6 +2326,29 @@ function failedItems(result, items) {
   ).sort((left, right) => left.index - right.index);
 }
 
+// ../../../../sdks/typescript/src/permits.ts
+var PERMITS_OUTLAST_OPEN_STEPS = "tidewater.permits-outlast-open-steps";
+var HeldPermit = class {
+  constructor(giveBack) {
+    this.giveBack = giveBack;
+  }
+  giveBack;
+  #openSteps = /* @__PURE__ */ new Set();
+  #hasWorkEnded = false;
+  noteSent(number) {
+    if (!this.#hasWorkEnded) this.#openSteps.add(number);
+  }
+  noteOver(number) {
+    if (this.#openSteps.delete(number) && this.#hasWorkEnded && this.#openSteps.size === 0) this.giveBack();
+  }
+  endWork(mayKeep) {
+    this.#hasWorkEnded = true;
+    if (this.#openSteps.size > 0 && mayKeep()) return;
+    this.#openSteps.clear();
+    this.giveBack();
+  }
+};
+
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 import { createHash as createHash2 } from "node:crypto";
@@ -2593,6 +2626,7 @@ var Run = class {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    if (wait.permits) for (const permit of wait.permits) permit.noteOver(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork) this.#receipts.noteResult(number, wait.steps);
     if (isWork || hasSucceeded && wait.kind === "signal") this.#hold(number, wait.task, isWork);
@@ -2682,12 +2716,15 @@ var Run = class {
       this.command([kind, number, ...details]);
       this.#waits.set(number, wait);
     };
-    const wait = { name, schema, task, isWork, kind, steps, present, sendAgain };
+    const permits = kind === "chain" ? currentContext()?.permits : void 0;
+    if (permits) for (const permit of permits) permit.noteSent(number);
+    const wait = { name, schema, task, isWork, kind, steps, present, permits, sendAgain };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
       if (this.#waits.delete(number)) {
         this.command(["drop", number]);
+        if (permits) for (const permit of permits) permit.noteOver(number);
         if (isAwaitedElsewhere) task.settle(false, abandoned());
       } else if (this.#held.has(number)) {
         if (this.#held.get(number)?.access && !(kind === "signal" && this.separatesBranches())) return;
@@ -2890,10 +2927,11 @@ var Flow = class _Flow {
   async withPermit(limiter, { key }, work) {
     const permit = this.#run.open("acquire", [this.#flags, limiter.name, checkedText(key)], limiter.name);
     await permit;
+    const held = new HeldPermit(() => permit.giveUp?.(false));
     try {
-      return await work();
+      return await runUnder(held, work);
     } finally {
-      permit.giveUp?.(false);
+      held.endWork(() => this.#run.patch(PERMITS_OUTLAST_OPEN_STEPS, { mayBeNew: true, isRequired: false }));
     }
   }
   /** Starts a workflow, and waits for its end. */

@@ -1,4 +1,4 @@
-"""Wrong answers that ordinary code has got. Each test asks for the right one. Those with a mark are expected to fail."""
+"""Wrong answers that ordinary code has got. Each test asks for the right one, and is marked while it fails."""
 
 import asyncio
 import contextlib

@@ -141,7 +141,6 @@ def test_a_normal_draw_is_repeated_in_a_replay() -> None:
     assert len(readings_across_a_replay(random.gauss)) == 1
 
 
-@known_issue("wrapped-function-gets-a-call")
 def test_a_decorator_does_not_turn_an_amount_into_the_call() -> None:
     billing, amounts = Service("billing"), list[object]()
 

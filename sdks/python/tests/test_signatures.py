@@ -42,6 +42,29 @@ async def test_a_second_parameter_with_a_default_keeps_it_unless_it_is_for_the_c
             assert await link.ask(1, ["call", f"s/{name}", "k", "ada", 1000, "key"]) == ["answer", answer]
 
 
+def logged(function):
+    def wrapper(*arguments, **named):
+        return function(*arguments, **named)
+
+    return wrapper
+
+
+async def test_a_function_is_judged_through_wrappers_that_hide_its_parameters():
+    class Bank:
+        @logged
+        def charge(self, customer, call):
+            return call.key
+
+    with pytest.raises(TypeError, match="`amount`, a parameter of `untyped`"):
+        Service("s").idempotent("charge", call=logged(logged(untyped)))
+    service = Service("s")
+    service.idempotent("setting", call=logged(lambda customer, amount=5: amount))
+    service.idempotent("method", call=Bank().charge)
+    async with connected(service) as link:
+        for name, answer in ("setting", 5), ("method", "k"):
+            assert await link.ask(1, ["call", f"s/{name}", "k", "ada", 1000, "key"]) == ["answer", answer]
+
+
 def test_a_handler_or_a_workflow_whose_first_parameter_is_its_input_is_refused():
     async def place(order: Order) -> None: ...
 

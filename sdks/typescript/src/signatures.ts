@@ -8,6 +8,8 @@ const ONE_INPUT = "A step or a workflow has one input, so pass several values as
 const OF_A_CALL = "key|signal|queued|emit|heartbeat|idempotencyKey|afterRestore";
 /** Names of one or two letters may be a minifier's. */
 const PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
+/** A parameter whose default is a number, a string or a boolean. */
+const SETTING = /^[\w$]+\s*=\s*([-.\d"'`]|(true|false)$)/;
 /** The types of Zod, from 4 on, whose values JSON cannot hold. */
 const NOT_JSON = new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
 
@@ -20,21 +22,47 @@ export function checkedCode(name: string, code: unknown, most: number): Code {
   return code as Code;
 }
 
-/** The name of a function's second parameter, if its source shows a plain one that has no default. */
-function secondParameter(source: string): string | undefined {
-  const list = /^[^(=]*\(((?:[^()]|\([^()]*\))*)\)/.exec(source)?.[1] ?? "";
-  return /^\s*(?:[\w$]+|\{.*\}|\[.*\])\s*,\s*([\w$]+)\s*,?\s*$/s.exec(list)?.[1];
+/** Splits at the commas that are outside all brackets, up to the bracket that closes the list. */
+function itemsOf(list: string): string[] {
+  const items: string[] = [];
+  let [item, depth] = ["", 0];
+  for (const [token] of list.matchAll(/\/\*.*?\*\/|\/\/[^\n]*|(["'`])(?:\\.|(?!\1).)*\1|./gs)) {
+    if ("([{".includes(token)) depth++;
+    if (")]}".includes(token) && --depth < 0) break;
+    if (token === "," && !depth) {
+      items.push(item);
+      item = "";
+    } else if (!/^\/[*/]/.test(token)) item += token;
+  }
+  return [...items, item].map((it) => it.trim()).filter(Boolean);
 }
 
-/** For an effect's `call` or `resolve`, whose second argument is a `Call`. */
+/** Names a second parameter, or a field of one, that does not look meant for a `Call`. */
+function misfitOf(second: string, source: string): string | undefined {
+  if (second.startsWith("{")) {
+    const fields = itemsOf(second.slice(1)).filter((it) => !it.includes("="));
+    return fields.map((it) => /^[\w$]+/.exec(it)?.[0]).find((it) => it && !OF_A_CALL.split("|").includes(it));
+  }
+  const name = /^[\w$]+/.exec(second)?.[0];
+  if (!name || PLACEHOLDER.test(name)) return undefined;
+  return new RegExp(`${name.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source) ? undefined : name;
+}
+
+/** For an effect's `call` or `resolve`, whose second argument is a `Call`, unless that would replace a setting. */
 export function checkedOutside(name: string, code: unknown): Code {
   const checked = checkedCode(name, code, 2);
   const source = Function.prototype.toString.call(checked);
-  const second = secondParameter(source);
-  if (!second || PLACEHOLDER.test(second)) return checked;
-  if (new RegExp(`${second.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source)) return checked;
+  const [first = "", second = ""] = itemsOf(/^[^(=]*\((.*)/s.exec(source)?.[1] ?? "");
+  if (first.startsWith("...") || (checked.name.startsWith("bound ") && checked.length === 2)) {
+    throw new TypeError(
+      `\`${name}\` hides its parameters, and its second would be given a \`Call\`. Write \`(input) => f(input)\`, or \`(input, call) => f(input, call)\`. ${ONE_INPUT}`,
+    );
+  }
+  if (SETTING.test(second)) return (input) => checked(input);
+  const misfit = misfitOf(second, source);
+  if (!misfit) return checked;
   throw new TypeError(
-    `\`${second}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`,
+    `\`${misfit}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`,
   );
 }
 

@@ -1,4 +1,4 @@
-/** Wrong answers that ordinary code still gets. Each test asserts the wrong one, so it fails once that is mended. */
+/** Wrong answers that ordinary code has got. A test that is "expected to fail" asserts the wrong one. */
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -16,12 +16,11 @@ async function simulate(t, program) {
   return simulation;
 }
 
-// Known issue: journal/bugs/wrapped-function-gets-a-call.md
-test("expected to fail: an effect's amount keeps its default", async (t) => {
+test("an effect's amount keeps its default", async (t) => {
   const billing = service("billing");
   const charge = billing.idempotent("charge", { call: (_, amount = 5) => typeof amount });
   const renew = billing.workflow("renew", { expose: true }, (flow) => flow.call(charge, "ada", { key: "ada" }));
-  assert.equal(await (await simulate(t, billing)).run(renew), "object");
+  assert.equal(await (await simulate(t, billing)).run(renew), "number");
 });
 
 // Known issue: journal/bugs/real-clock-gets-through.md

@@ -16,6 +16,10 @@ test("a call that needs more than one input is refused", () => {
     },
     (a, b, c) => [a, b, c],
     function* () {},
+    ((customer, amount) => [customer, amount]).bind(null),
+    (...all) => all,
+    (customer, { amount }) => [customer, amount],
+    (customer /* who, (if any */, amount = Number("5")) => [customer, amount],
   ]) {
     assert.throws(() => service("s").idempotent("charge", { call }), TypeError);
     assert.throws(() => service("s").atMostOnce("charge", { call: () => null, resolve: call }), TypeError);

@@ -32,6 +32,25 @@ def arity_of(code: Callable[..., Any], shape: str, allowed: tuple[int, ...], *, 
     return count
 
 
+def behind_wrappers(code: Callable[..., Any], depth: int = 8) -> Callable[..., Any]:
+    """The function to which one of the form `(*args, **kwargs)` passes just those, if its source shows that."""
+    # The source may be missing, or be a part of a line that cannot be parsed.
+    with contextlib.suppress(Exception):
+        wrapper = inspect.unwrap(code.__func__ if inspect.ismethod(code) else code)
+        rest = next(iter(inspect.signature(wrapper).parameters.values()), None)
+        if not depth or not rest or rest.kind is not Parameter.VAR_POSITIONAL:
+            return code
+        source = inspect.getsource(wrapper)
+        names = set(re.findall(rf"(?<![.\w])(?<!def )(\w+)\(\*{rest.name}(?:, \*\*\w+)?\)", source))
+        adds_arguments = re.search(rf"\b{rest.name} \+?= |\] = | \|= |\.(setdefault|update)\(", source)
+        if len(names) == 1 and not adds_arguments:
+            inner = {**wrapper.__globals__, **inspect.getclosurevars(wrapper).nonlocals}[names.pop()]
+            if inspect.isfunction(inner) or inspect.ismethod(inner):
+                bound = types.MethodType(inner, code.__self__) if inspect.ismethod(code) else inner
+                return behind_wrappers(bound, depth - 1)
+    return code
+
+
 def _hint_of(code: Callable[..., Any], place: int) -> Any:
     """It is still text if it cannot be looked up yet."""
     # A hint may name a class that is not defined yet, and `typing` reads no hints of a `partial`.

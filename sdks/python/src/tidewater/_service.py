@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Protocol, TypeAlias, 
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
 from ._null_defaults import check_null_defaults
-from ._parameters import arity_of, check_first, hints_of, takes_call
+from ._parameters import arity_of, behind_wrappers, check_first, hints_of, takes_call
 from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
 from ._untyped_rows import ADVICE, declares_no_fields
@@ -324,8 +324,9 @@ Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
 
 
 def _outside(function: Callable[..., Any]) -> Code:
-    arity = arity_of(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True)
-    return Code(function, 2 if arity == 2 and takes_call(function) else 1)
+    inner = behind_wrappers(function)
+    arity = arity_of(inner, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True)
+    return Code(function, 2 if arity == 2 and takes_call(inner) else 1)
 
 
 class Elsewhere:

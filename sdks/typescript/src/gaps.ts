@@ -26,6 +26,16 @@ export function gapsIn(before: Json, after: unknown): Path[] {
   );
 }
 
+/** The strings, numbers and booleans of `before` that a schema has read as something else. */
+export function replacedIn(before: Json, after: unknown): Path[] {
+  if (before === after || before === undefined || before === null) return [];
+  if (typeof before !== "object") return [[]];
+  if (typeof after !== "object" || after === null) return [];
+  return Object.entries(before as Record<string, Json>).flatMap(([key, item]) =>
+    Object.hasOwn(after, key) ? replacedIn(item, Reflect.get(after, key)).map((path) => [key, ...path]) : [],
+  );
+}
+
 export function partAt(value: unknown, path: Path): unknown {
   return path.reduce<unknown>((part, key) => Reflect.get(Object(part) as object, key), value);
 }

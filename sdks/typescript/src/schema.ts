@@ -4,7 +4,7 @@ import { isDeepStrictEqual } from "node:util";
 
 import { atAnotherTime, atTime } from "./clock.js";
 import { removeComputedDefaults } from "./computed-defaults.js";
-import { canBeKept, gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
+import { canBeKept, gapsIn, partAt, type Path, replacedIn, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { isAlike, keptDifferences } from "./instances.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 import { NULL_DEFAULT_RULE, nullableGap } from "./null-defaults.js";
@@ -26,6 +26,8 @@ type Validated<T> = { readonly value: T; readonly issues?: undefined } | { reado
 
 // Otherwise Zod describes nothing of a schema that has one `bigint` in it.
 const DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } } as const;
+
+const NONSENSE = "\0 no variant";
 
 const TIME = /^\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?$/;
 
@@ -236,6 +238,23 @@ function readAlikeAtOnce(schema: Schema<unknown>, one: Json, other: Json): boole
   } catch {
     return false;
   }
+}
+
+/** The path of a stored part that the schema does not know, and has read as it would read any nonsense there. */
+export function fallbackIn(schema: Schema<unknown> | undefined, stored: Json, reading: unknown): string | undefined {
+  if (!schema) return undefined;
+  // The items of an array share one probe.
+  const probes = new Map<string, { fallback: unknown } | undefined>();
+  for (const path of replacedIn(stored, reading)) {
+    const name = path.filter((_, at) => !Array.isArray(partAt(stored, path.slice(0, at)))).join(".");
+    if (retiredFields.get(schema)?.has(name)) continue;
+    if (!probes.has(name)) {
+      const other = unlessItThrows(() => attempt(schema, withParts(stored, [path], () => NONSENSE) as Json));
+      probes.set(name, other && !other.issues ? { fallback: partAt(other.value, path) } : undefined);
+    }
+    if (isDeepStrictEqual(probes.get(name), { fallback: partAt(reading, path) })) return name;
+  }
+  return undefined;
 }
 
 function compare(

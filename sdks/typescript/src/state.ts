@@ -2,7 +2,7 @@
 
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
 import { BadValue, checkedText, copy, type Integer, type Json, narrowed, wholeKey } from "./json.js";
-import { LossyValue, read, readStable, type Schema, write } from "./schema.js";
+import { fallbackIn, LossyValue, read, readStable, type Schema, write } from "./schema.js";
 import type { Handler } from "./task.js";
 import { ADVICE, hasObject } from "./untyped-rows.js";
 
@@ -145,6 +145,8 @@ export class State {
   readonly #send: (message: unknown) => void;
   #read: Map<string, Found> | undefined;
   #written: Map<string, Found> | undefined;
+  /** By row, where its reading has a fallback in place of what is stored. */
+  #fallbacks: Map<string, string> | undefined;
   #changes: Map<string, Integer> | undefined;
   #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
   #lastAnswer: Promise<Json> | undefined;
@@ -194,7 +196,10 @@ export class State {
         (this.#read ??= new Map()).set(own.id, found);
       }
       if (!found.length) return undefined;
-      return this.#decode("a row", own.name, row.schema, copy(found[0]), true);
+      const reading = this.#decode("a row", own.name, row.schema, copy(found[0]), true);
+      const fallback = fallbackIn(row.schema, found[0], reading);
+      if (fallback !== undefined) (this.#fallbacks ??= new Map()).set(own.id, fallback);
+      return reading;
     });
   }
 
@@ -207,9 +212,13 @@ export class State {
     const own = this.#own(row);
     const written = write(row.schema, value);
     if (hasObject(written) && !row.takesObjects()) {
-      const why = `\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`;
-      this.verdict ??= ["unfit", why];
-      throw new BadValue(why);
+      this.#wait(`\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    }
+    const fallback = this.#fallbacks?.get(own.id);
+    if (fallback !== undefined) {
+      this.#wait(
+        `cannot rewrite a row of \`${own.name}\`: the schema's fallback would replace what is stored${fallback && ` at \`${fallback}\``}. If that is meant, write \`retiring(schema, "${fallback}")\``,
+      );
     }
     (this.#written ??= new Map()).set(own.id, [written]);
     if (row.lifetimeSeconds) this.uses.push(["lifetime", own.name, own.row, row.lifetimeSeconds]);
@@ -346,6 +355,11 @@ export class State {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
+  }
+
+  #wait(why: string): never {
+    this.verdict ??= ["unfit", why];
+    throw new BadValue(why);
   }
 
   #counted<T>(read: () => Promise<T>): Promise<T> {

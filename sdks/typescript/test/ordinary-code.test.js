@@ -36,8 +36,7 @@ test("expected to fail: a replay reads the same uptime", async (t) => {
   assert.ok(readings.size > 1);
 });
 
-// Known issue: journal/bugs/fallback-rewrites-a-variant.md
-test("expected to fail: a build that lacks a variant does not rewrite it", async (t) => {
+test("a build that lacks a variant does not rewrite it", async (t) => {
   function build(plan) {
     const billing = service("billing");
     const account = billing.value("account", z.object({ plan, seats: z.number() }));
@@ -52,7 +51,7 @@ test("expected to fail: a build that lacks a variant does not rewrite it", async
   const simulation = await simulate(t, newer.billing);
   await simulation.call(newer.addSeat, undefined, { key: "ada" });
   await simulation.deploy(older.billing);
-  await simulation.call(older.addSeat, undefined, { key: "ada" });
+  await assert.rejects(simulation.call(older.addSeat, undefined, { key: "ada" }), /fallback would replace/);
   await simulation.deploy(newer.billing);
-  assert.equal(await simulation.call(newer.addSeat, undefined, { key: "ada" }), "free");
+  assert.equal(await simulation.call(newer.addSeat, undefined, { key: "ada" }), "team");
 });

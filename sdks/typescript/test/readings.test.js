@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { elsewhere, service, signal } from "tidewater";
+import { elsewhere, retiring, service, signal } from "tidewater";
 import { z } from "zod";
 
 import { parse, stringify } from "../dist/json.js";
@@ -122,3 +122,29 @@ test("a field that is undefined is written as null if its schema takes only that
   assert.throws(() => write(Order, [{}]), /coupon/);
   assert.throws(() => write(z.object({ id: z.string() }), { id: undefined }), /received undefined/);
 });
+
+test(
+  "a row with a fallback is read, and is rewritten only if the stored part was converted or retired",
+  LIMIT,
+  async (t) => {
+    const plans = (plan) => z.object({ items: z.array(z.object({ plan })) });
+    const lenient = plans(z.enum(["free"]).catch("free"));
+    for (const [schema, rewrites, expected] of [
+      [lenient, false, "done"],
+      [lenient, true, "unfit"],
+      [plans(z.enum(["free"]).optional().catch(undefined)), true, "unfit"],
+      [retiring(lenient, "items.plan"), true, "done"],
+      [plans(z.string().toUpperCase()), true, "done"],
+    ]) {
+      const it = service("s");
+      const row = it.value("row", schema);
+      it.handler("h", async (state) => {
+        const found = await state.get(row);
+        if (rewrites) state.set(row, found);
+      });
+      const hints = { rows: { row: [{ items: [{ plan: "team" }] }] } };
+      const [kind] = await (await connected(t, it)).ask(1, ["step", "s/h", "k", "1.1.1/0", hints, null]);
+      assert.equal(kind, expected);
+    }
+  },
+);

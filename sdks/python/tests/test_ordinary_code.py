@@ -130,12 +130,10 @@ class Ticket:
     opened_at: datetime = field(default_factory=datetime.now)
 
 
-@known_issue("real-clock-gets-through")
 def test_a_stored_clock_gives_a_replay_the_same_time() -> None:
     assert len(readings_across_a_replay(lambda: Ticket().opened_at)) == 1
 
 
-@known_issue("real-clock-gets-through", raises=Stuck)
 def test_a_normal_draw_is_repeated_in_a_replay() -> None:
     random.seed()  # Drops the spare value of an earlier draw.
     assert len(readings_across_a_replay(random.gauss)) == 1

@@ -46,6 +46,8 @@ async def output_of(read):
     [
         lambda: time.time(),
         lambda: seconds(),
+        lambda clock=time.time: clock(),
+        lambda *, clock=time.time: clock(),
         lambda: time.time_ns() / 1e9,
         lambda: time.monotonic(),
         lambda: time.perf_counter(),

@@ -7,6 +7,7 @@
 
 import crypto from "node:crypto";
 import { syncBuiltinESMExports } from "node:module";
+import os from "node:os";
 
 import { currentContext } from "./context.js";
 import type { Run } from "./run.js";
@@ -63,6 +64,13 @@ function steadyClock(read: (time: number, parameters: unknown[]) => unknown): St
   return (run, caller, parameters) => (caller() === OWN ? read(run.time, parameters) : undefined);
 }
 
+function secondsAndNanoseconds(time: number, [since]: unknown[]): [number, number] {
+  const [seconds, nanoseconds] = (since ?? [0, 0]) as [number, number];
+  const span = time - seconds * 1000 - nanoseconds / 1e6;
+  const whole = Math.floor(span / 1000);
+  return [whole, Math.round((span - whole * 1000) * 1e6)];
+}
+
 function replaceClocks(): void {
   replace(Date, "now", (run) => run.time);
   globalThis.Date = Date.prototype.constructor = new Proxy(Date, {
@@ -76,6 +84,13 @@ function replaceClocks(): void {
     "bigint",
     steadyClock((time) => BigInt(time) * 1_000_000n),
   );
+  replace(process, "hrtime", steadyClock(secondsAndNanoseconds));
+  for (const owner of [process, os])
+    replace(
+      owner,
+      "uptime",
+      steadyClock((time) => time / 1000),
+    );
 }
 
 function drawing(convert: (draw: Buffer) => unknown): StandIn {

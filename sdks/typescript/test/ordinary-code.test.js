@@ -1,4 +1,4 @@
-/** Wrong answers that ordinary code has got. A test that is "expected to fail" asserts the wrong one. */
+/** Wrong answers that ordinary code has got. Each test asks for the right one. */
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -23,8 +23,7 @@ test("an effect's amount keeps its default", async (t) => {
   assert.equal(await (await simulate(t, billing)).run(renew), "number");
 });
 
-// Known issue: journal/bugs/real-clock-gets-through.md
-test("expected to fail: a replay reads the same uptime", async (t) => {
+test("a replay reads the same uptime", async (t) => {
   const [desk, readings] = [service("desk"), new Set()];
   const file = desk.step("file", () => {});
   const stamp = desk.workflow("stamp", { expose: true }, async () => {
@@ -33,7 +32,7 @@ test("expected to fail: a replay reads the same uptime", async (t) => {
   });
   const simulation = await simulate(t, desk);
   await simulation.crashAfter(file, () => simulation.run(stamp), { of: "worker" });
-  assert.ok(readings.size > 1);
+  assert.equal(readings.size, 1);
 });
 
 test("a build that lacks a variant does not rewrite it", async (t) => {

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes, randomUUID } from "node:crypto";
+import { uptime } from "node:os";
 import { test } from "node:test";
 
 import { elsewhere, service } from "tidewater";
@@ -30,6 +31,9 @@ for (const read of [
   () => new (class extends Date {})().getTime(),
   () => performance.now(),
   () => Number(process.hrtime.bigint()) / 1e6,
+  () => process.hrtime()[0] * 1000,
+  () => process.hrtime([0, 999_999_000])[1],
+  () => uptime() * 1000,
 ]) {
   test(`${read} gives the flow's time only in a workflow`, LIMIT, async (t) => {
     assert.equal(await outputOf(t, read), 1000);

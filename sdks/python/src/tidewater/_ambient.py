@@ -132,7 +132,21 @@ def _bytes_for_a_uuid(run: Ambient, package: str, size: int) -> bytes:
     return run.draw_bytes(package, size)
 
 
+class _SharedGenerator(random.Random):
+    """`gauss` draws two values, and keeps one for the next caller. A workflow neither takes nor leaves that one."""
+
+    @property
+    def gauss_next(self) -> float | None:
+        return None if isinstance(_running_loop(), Ambient) else vars(self).get("gauss_next")
+
+    @gauss_next.setter
+    def gauss_next(self, spare: float | None) -> None:
+        if not isinstance(_running_loop(), Ambient):
+            vars(self)["gauss_next"] = spare
+
+
 def _replace_draws() -> None:
+    random._inst.__class__ = _SharedGenerator
     # The module's other functions are methods of this object, and call these two.
     for owner in random._inst, random:
         _replace(owner, "random", lambda run, package: run.draw_bits(package, 53) / (1 << 53))
@@ -147,14 +161,43 @@ def _replace_draws() -> None:
     random.Random.seed = _guarded(seed, seed_from_flow)  # type: ignore[method-assign]
 
 
+def _is_exempt(module: object) -> bool:
+    package = str(module).partition(".")[0]
+    return package in sys.stdlib_module_names or package == __package__
+
+
+def _replacement_of(value: object) -> object:
+    if type(value) is not types.BuiltinFunctionType:
+        return value
+    return _replacements.get((id(value.__self__), value.__name__), value)
+
+
+def _replace_among(names: dict[str, Any]) -> None:
+    for name, value in list(names.items()):
+        if (replacement := _replacement_of(value)) is not value:
+            names[name] = replacement
+
+
 def _replace_imported_names() -> None:
     """For `from time import time`, in the modules that have been imported already."""
-    exempt = {*sys.stdlib_module_names, __package__}
     for name, module in list(sys.modules.items()):
-        if type(module) is types.ModuleType and name.partition(".")[0] not in exempt:
-            for alias, value in list(vars(module).items()):
-                if type(value) is types.BuiltinFunctionType:
-                    vars(module)[alias] = _replacements.get((id(value.__self__), value.__name__), value)
+        if type(module) is types.ModuleType and not _is_exempt(name):
+            _replace_among(vars(module))
+
+
+def _replace_stored_functions() -> None:
+    """For a parameter's default and a closure, which is where a dataclass keeps its `default_factory`."""
+    for function in gc.get_objects():
+        if type(function) is not types.FunctionType or _is_exempt(function.__module__):
+            continue
+        if any(_replacement_of(it) is not it for it in function.__defaults__ or ()):
+            function.__defaults__ = tuple(map(_replacement_of, function.__defaults__ or ()))
+        _replace_among(function.__kwdefaults__ or {})
+        for cell in function.__closure__ or ():
+            # A cell may be empty.
+            with contextlib.suppress(ValueError):
+                if (replacement := _replacement_of(value := cell.cell_contents)) is not value:
+                    cell.cell_contents = replacement
 
 
 def replace_clocks_and_draws() -> None:
@@ -163,3 +206,4 @@ def replace_clocks_and_draws() -> None:
         _replace_clocks()
         _replace_draws()
         _replace_imported_names()
+        _replace_stored_functions()

@@ -13,6 +13,7 @@ import pydantic_core
 from pydantic.json_schema import GenerateJsonSchema
 
 from ._defaults import Factory, Unfilled, is_unstable, note_unfilled
+from ._fallbacks import note_replaced
 from ._field_defaults import is_spelled_out
 from ._json import (
     OVERLOOKS_FORBID,
@@ -154,6 +155,8 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
         raise LossyValue("a float would round this integer")
     elif type(before) is str and type(after) is float and _is_rounded(before, after):
         raise LossyValue("a float would round this decimal")
+    elif before is not None:
+        note_replaced()
 
 
 def _is_rounded(text: str, number: float) -> bool:

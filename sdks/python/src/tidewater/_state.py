@@ -8,8 +8,8 @@ from dataclasses import dataclass, replace
 from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 from ._failure import defect, shorten, to_wire
+from ._fallbacks import fallback_in, read_row
 from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
-from ._round_trip import read_stable
 from ._untyped_rows import ADVICE, declares_no_fields, has_object
 
 T = TypeVar("T")
@@ -116,6 +116,7 @@ class State:
     __slots__ = (
         "_answers",
         "_changes",
+        "_converted",
         "_hints",
         "_id",
         "_is_open",
@@ -145,6 +146,8 @@ class State:
         self._written: dict[RowName, Json] = {}
         self._changes: dict[str, int] = {}
         self._answers: deque[asyncio.Future[Json]] | None = None
+        # What is stored in the rows whose reading has replaced a scalar.
+        self._converted: dict[RowName, Json] | None = None
         # The reply that a row which cannot be read forces, even if the code catches the exception.
         self._verdict: Json = None
 
@@ -181,11 +184,14 @@ class State:
         if not found:
             return None
         try:
-            reading = read_stable(row.codec, found[0]) if row.codec.may_vary else row.codec.read(found[0])
+            reading, is_converted = read_row(row.codec, found[0])
         except BadValue as error:
             # Some build has written the row, and so can read it.
             self._wait(f"cannot read a row of `{row.name}`: {error}")
             raise
+        if is_converted:
+            self._converted = self._converted or {}
+            self._converted[name] = found[0]
         return reading  # type: ignore[return-value]
 
     def set(self, row: Row[T], value: T) -> None:
@@ -194,6 +200,10 @@ class State:
         written = row.codec.write(value, 0)
         if has_object(written) and not row._is_unchecked and declares_no_fields(row.codec.schema):
             self._wait(why := f"`{row.name}` declares no fields, and cannot hold an object. {ADVICE}")
+            raise BadValue(why)
+        stored = self._converted and self._converted.pop((row.name, row.row), None)
+        if stored and (path := fallback_in(row.codec, stored)) is not None:
+            self._wait(why := f"cannot rewrite a row of `{row.name}`: its type's fallback would replace `{path}`")
             raise BadValue(why)
         self._written[row.name, row.row] = [written]
         if row._lifetime_seconds is not None:

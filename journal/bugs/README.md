@@ -14,7 +14,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A loop that tries again after a timeout, or tries a child again, gets a new idempotency key](retry-gets-a-new-key.md) |
 | Wrong answer | [Some ways to read the clock or draw a number differ in a replay](real-clock-gets-through.md) |
 | Wrong answer | [An effect's function can be given a `Call` as its second argument](wrapped-function-gets-a-call.md) |
-| Wrong answer | [A type with a fallback overwrites a newer build's variant](fallback-rewrites-a-variant.md) |
+| Wrong answer | [A Rust type with a fallback overwrites a newer build's variant](fallback-rewrites-a-variant.md) |
 | Wrong answer | [A restored cluster that begins under a fast clock stops its schedules](restore-under-fast-clock.md) |
 | Crash | [A node that restarts with less memory loads more runs than fit](less-memory-at-restart.md) |
 | Crash | [A panic during a panic costs a node's restart](uncatchable-panics.md) |

@@ -11,6 +11,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+import pydantic
 import pytest
 
 from tidewater import Failure, Flow, Limit, Retry, Service, current_call
@@ -132,6 +133,15 @@ class Ticket:
 
 def test_a_stored_clock_gives_a_replay_the_same_time() -> None:
     assert len(readings_across_a_replay(lambda: Ticket().opened_at)) == 1
+
+
+class TicketModel(pydantic.BaseModel):
+    opened_at: datetime = pydantic.Field(default_factory=datetime.now)
+
+
+@known_issue("real-clock-gets-through")
+def test_a_models_stored_clock_gives_a_replay_the_same_time() -> None:
+    assert len(readings_across_a_replay(lambda: TicketModel().opened_at)) == 1
 
 
 def test_a_normal_draw_is_repeated_in_a_replay() -> None:

@@ -1,4 +1,4 @@
-/** Wrong answers that ordinary code has got. Each test asks for the right one. */
+/** Wrong answers that ordinary code has got. A test that is "expected to fail" asserts the wrong one. */
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
@@ -21,6 +21,14 @@ test("an effect's amount keeps its default", async (t) => {
   const charge = billing.idempotent("charge", { call: (_, amount = 5) => typeof amount });
   const renew = billing.workflow("renew", { expose: true }, (flow) => flow.call(charge, "ada", { key: "ada" }));
   assert.equal(await (await simulate(t, billing)).run(renew), "number");
+});
+
+// Known issue: journal/bugs/wrapped-function-gets-a-call.md
+test("expected to fail: a bound function's amount keeps its default", async (t) => {
+  const billing = service("billing");
+  const charge = billing.idempotent("charge", { call: ((_, amount = 5) => typeof amount).bind(null) });
+  const renew = billing.workflow("renew", { expose: true }, (flow) => flow.call(charge, "ada", { key: "ada" }));
+  assert.equal(await (await simulate(t, billing)).run(renew), "object");
 });
 
 test("a replay reads the same uptime", async (t) => {

@@ -414,6 +414,14 @@ function gapsIn(before, after) {
     ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
   );
 }
+function replacedIn(before, after) {
+  if (before === after || before === void 0 || before === null) return [];
+  if (typeof before !== "object") return [[]];
+  if (typeof after !== "object" || after === null) return [];
+  return Object.entries(before).flatMap(
+    ([key, item]) => Object.hasOwn(after, key) ? replacedIn(item, Reflect.get(after, key)).map((path) => [key, ...path]) : []
+  );
+}
 function partAt(value, path) {
   return path.reduce((part, key) => Reflect.get(Object(part), key), value);
 }
@@ -554,6 +562,7 @@ function nullableGap(schema, value, reading) {
 
 // ../../../../sdks/typescript/src/schema.ts
 var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
+var NONSENSE = "\0 no variant";
 var TIME = /^\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?$/;
 var LossyValue = class extends BadValue {
 };
@@ -704,6 +713,20 @@ function readAlikeAtOnce(schema, one, other) {
   } catch {
     return false;
   }
+}
+function fallbackIn(schema, stored, reading) {
+  if (!schema) return void 0;
+  const probes = /* @__PURE__ */ new Map();
+  for (const path of replacedIn(stored, reading)) {
+    const name = path.filter((_, at) => !Array.isArray(partAt(stored, path.slice(0, at)))).join(".");
+    if (retiredFields.get(schema)?.has(name)) continue;
+    if (!probes.has(name)) {
+      const other = unlessItThrows(() => attempt(schema, withParts(stored, [path], () => NONSENSE)));
+      probes.set(name, other && !other.issues ? { fallback: partAt(other.value, path) } : void 0);
+    }
+    if (isDeepStrictEqual3(probes.get(name), { fallback: partAt(reading, path) })) return name;
+  }
+  return void 0;
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -1218,6 +1241,7 @@ var SignalCheck = class {
 var ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
 var OF_A_CALL = "key|signal|queued|emit|heartbeat|idempotencyKey|afterRestore";
 var PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
+var SETTING = /^[\w$]+\s*=\s*([-.\d"'`]|(true|false)$)/;
 var NOT_JSON = /* @__PURE__ */ new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
 function checkedCode(name, code, most) {
   if (typeof code !== "function") throw new TypeError(`\`${name}\` needs a function`);
@@ -1226,18 +1250,42 @@ function checkedCode(name, code, most) {
     throw new TypeError(`\`${name}\` has ${code.length} parameters, and gets ${most}. ${ONE_INPUT}`);
   return code;
 }
-function secondParameter(source) {
-  const list = /^[^(=]*\(((?:[^()]|\([^()]*\))*)\)/.exec(source)?.[1] ?? "";
-  return /^\s*(?:[\w$]+|\{.*\}|\[.*\])\s*,\s*([\w$]+)\s*,?\s*$/s.exec(list)?.[1];
+function itemsOf(list) {
+  const items = [];
+  let [item, depth] = ["", 0];
+  for (const [token] of list.matchAll(/\/\*.*?\*\/|\/\/[^\n]*|(["'`])(?:\\.|(?!\1).)*\1|./gs)) {
+    if ("([{".includes(token)) depth++;
+    if (")]}".includes(token) && --depth < 0) break;
+    if (token === "," && !depth) {
+      items.push(item);
+      item = "";
+    } else if (!/^\/[*/]/.test(token)) item += token;
+  }
+  return [...items, item].map((it) => it.trim()).filter(Boolean);
+}
+function misfitOf(second, source) {
+  if (second.startsWith("{")) {
+    const fields = itemsOf(second.slice(1)).filter((it) => !it.includes("="));
+    return fields.map((it) => /^[\w$]+/.exec(it)?.[0]).find((it) => it && !OF_A_CALL.split("|").includes(it));
+  }
+  const name = /^[\w$]+/.exec(second)?.[0];
+  if (!name || PLACEHOLDER.test(name)) return void 0;
+  return new RegExp(`${name.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source) ? void 0 : name;
 }
 function checkedOutside(name, code) {
   const checked = checkedCode(name, code, 2);
   const source = Function.prototype.toString.call(checked);
-  const second = secondParameter(source);
-  if (!second || PLACEHOLDER.test(second)) return checked;
-  if (new RegExp(`${second.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source)) return checked;
+  const [first = "", second = ""] = itemsOf(/^[^(=]*\((.*)/s.exec(source)?.[1] ?? "");
+  if (first.startsWith("...") || checked.name.startsWith("bound ") && checked.length === 2) {
+    throw new TypeError(
+      `\`${name}\` hides its parameters, and its second would be given a \`Call\`. Write \`(input) => f(input)\`, or \`(input, call) => f(input, call)\`. ${ONE_INPUT}`
+    );
+  }
+  if (SETTING.test(second)) return (input) => checked(input);
+  const misfit = misfitOf(second, source);
+  if (!misfit) return checked;
   throw new TypeError(
-    `\`${second}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`
+    `\`${misfit}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`
   );
 }
 function partThatIsNoJson(schema, seen = /* @__PURE__ */ new Set()) {
@@ -1367,6 +1415,8 @@ var State = class {
   #send;
   #read;
   #written;
+  /** By row, where its reading has a fallback in place of what is stored. */
+  #fallbacks;
   #changes;
   #answers;
   #lastAnswer;
@@ -1410,7 +1460,10 @@ var State = class {
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
       if (!found.length) return void 0;
-      return this.#decode("a row", own.name, row.schema, copy(found[0]), true);
+      const reading = this.#decode("a row", own.name, row.schema, copy(found[0]), true);
+      const fallback = fallbackIn(row.schema, found[0], reading);
+      if (fallback !== void 0) (this.#fallbacks ??= /* @__PURE__ */ new Map()).set(own.id, fallback);
+      return reading;
     });
   }
   /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
@@ -1422,9 +1475,13 @@ var State = class {
     const own = this.#own(row);
     const written2 = write(row.schema, value);
     if (hasObject(written2) && !row.takesObjects()) {
-      const why = `\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`;
-      this.verdict ??= ["unfit", why];
-      throw new BadValue(why);
+      this.#wait(`\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    }
+    const fallback = this.#fallbacks?.get(own.id);
+    if (fallback !== void 0) {
+      this.#wait(
+        `cannot rewrite a row of \`${own.name}\`: the schema's fallback would replace what is stored${fallback && ` at \`${fallback}\``}. If that is meant, write \`retiring(schema, "${fallback}")\``
+      );
     }
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
     if (row.lifetimeSeconds) this.uses.push(["lifetime", own.name, own.row, row.lifetimeSeconds]);
@@ -1546,6 +1603,10 @@ var State = class {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add2(counters[name] ?? 0, change);
     });
+  }
+  #wait(why) {
+    this.verdict ??= ["unfit", why];
+    throw new BadValue(why);
   }
   #counted(read2) {
     return new Watched(read2(), this);
@@ -1905,6 +1966,7 @@ import tls from "node:tls";
 // ../../../../sdks/typescript/src/ambient.ts
 import crypto from "node:crypto";
 import { syncBuiltinESMExports } from "node:module";
+import os from "node:os";
 var OWN2 = "";
 var SDK = new URL(".", import.meta.url).href;
 function fractionOf(draw) {
@@ -1941,6 +2003,12 @@ function replace(owner, name, standIn) {
 function steadyClock(read2) {
   return (run, caller, parameters) => caller() === OWN2 ? read2(run.time, parameters) : void 0;
 }
+function secondsAndNanoseconds(time, [since]) {
+  const [seconds, nanoseconds] = since ?? [0, 0];
+  const span = time - seconds * 1e3 - nanoseconds / 1e6;
+  const whole = Math.floor(span / 1e3);
+  return [whole, Math.round((span - whole * 1e3) * 1e6)];
+}
 function replaceClocks() {
   replace(Date, "now", (run) => run.time);
   globalThis.Date = Date.prototype.constructor = new Proxy(Date, {
@@ -1953,6 +2021,13 @@ function replaceClocks() {
     "bigint",
     steadyClock((time) => BigInt(time) * 1000000n)
   );
+  replace(process, "hrtime", steadyClock(secondsAndNanoseconds));
+  for (const owner of [process, os])
+    replace(
+      owner,
+      "uptime",
+      steadyClock((time) => time / 1e3)
+    );
 }
 function drawing(convert) {
   return (run, caller) => {

@@ -30,7 +30,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [On a small node, refusals take more than their share](refusals-pass-their-share.md) |
-| Broken promise | [A machine that is still behind gets its leaders back after five seconds](leads-while-behind.md) |
 | Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
@@ -522,6 +521,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A client's wrong number paused a worker's run for good at a linked step](wrong-number-pauses-linked-step.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
 | Hang | [The loss of a zone during a move within it stopped the shard](zone-lost-during-a-move.md) |
+| Broken promise | [A machine that was still behind got its leaders back](leads-while-behind.md) |
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [A home whose workers are far away refuses starts while it has room](far-workers-refused.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |

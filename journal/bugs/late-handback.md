@@ -21,7 +21,7 @@ The other option was to hand the coordinator's shard over last. It would not hav
 
 ## Test
 
-`a_machine_that_is_back_and_behind_one_of_its_fellows_leads_nothing_for_five_seconds`, in Skylark's simulation.
+`a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows`, in Skylark's simulation.
 
 ## Cost
 

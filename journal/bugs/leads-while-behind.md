@@ -1,17 +1,11 @@
-# A machine that is still behind gets its leaders back after five seconds
+# A machine that was still behind got its leaders back
 
-**Open.** It may cost speed. Nothing is lost.
+**Mended.** It could cost speed. Nothing was lost.
 
 ## How it showed
 
 A simulation cuts a machine off, and then narrows the links of one of its two fellows, so that it cannot catch up with that one. It was to lead nothing after 7 s.
-With [compressed entries](../compressed-entries.md) it led three shards by then, while 14 still waited for it.
-
-## Cause
-
-The coordinator takes a node to be ready once it has caught up, or once it has been back for five seconds, since a replica whose shard has no leader never catches up. The second rule does not ask whether the node is behind a leader that it has.
-
-So the test had passed only because the narrow links delayed the handback:
+With [compressed entries](../compressed-entries.md) it led three shards by then, while 14 still waited for it. The test had passed only because the narrow links delayed the handback:
 
 | ms for a kilobyte on the narrow links | entries | seconds until the machine first leads |
 |--:|---|--:|
@@ -20,10 +14,17 @@ So the test had passed only because the narrow links delayed the handback:
 | 6 | compressed | 9.25 |
 | 7 | compressed | 10.5 |
 
-## Tests
+## Cause
 
-The test now waits 12 s, and is expected to fail. Another holds the five seconds that the rule does give. Both check that the machine is still behind.
+The coordinator took a node to be ready once it said that it had caught up, or once it had been back for five seconds, since a replica whose shard has no leader never catches up. It never asked the leaders.
 
-## A fix
+## The fix
 
-Let the five seconds count only for replicas that have no leader. It was not tried.
+Each thread's status now names the voters that lack what its leaders had committed a second ago, as `waiting_for` does. The coordinator hands a node no shard while a live node names it.
+That ends 30 s after the node's return, so that one shard cannot keep the leaders uneven. A drain, a stop and a handover for health do not wait for it.
+
+We first had the node itself say whether it was behind a leader that it hears. The test still failed, probably because a follower learns the commit index from the very appends that are held up.
+
+## Test
+
+`a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows` now waits 12 s, and checks that the machine is still behind. No test waits out the 30 s.

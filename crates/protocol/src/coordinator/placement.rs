@@ -5,14 +5,14 @@
 //!
 //! It decides from what it sees now and remembers no plan, so a new coordinator simply carries on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     leaders,
     reporter::{SETTLING, STATUS_INTERVAL},
 };
 use crate::{
-    Micros, NodeId, ShardId,
+    Micros, NodeId, SECOND, ShardId, ThreadId,
     context::Context,
     log::Members,
     message::{Order, Status},
@@ -21,6 +21,9 @@ use crate::{
 
 /// Shards that may be copying a replica at once, so that losing many machines causes no storm.
 const MOST_MOVES: usize = 16;
+
+/// A node that is still behind after so long is given its leaders even so. One shard must not keep them uneven for ever.
+const LONGEST_CATCHING_UP: Micros = 30 * SECOND;
 
 /// Counted in the coordinator's own rounds, so that a pause of the coordinator makes nobody look dead.
 #[derive(Clone, Default)]
@@ -39,6 +42,8 @@ struct Pulse {
 
 pub struct Health {
     pulses: Vec<Pulse>,
+    /// Whom each thread last found behind, if anyone.
+    laggards: BTreeMap<(NodeId, ThreadId), Vec<NodeId>>,
     /// Nodes that are to hold no replica.
     pub drained: BTreeSet<NodeId>,
     /// Those that the layout gives no more.
@@ -55,6 +60,7 @@ impl Health {
     pub fn new(context: &Context) -> Health {
         Health {
             pulses: vec![Pulse::default(); context.layout.nodes.len()],
+            laggards: BTreeMap::new(),
             drained: BTreeSet::new(),
             left_out: BTreeSet::new(),
             next_round: 0,
@@ -70,6 +76,13 @@ impl Health {
         }
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
         let has_lapsed = !self.is_alive(node);
+        // A node may come back with fewer threads.
+        self.laggards.retain(|&(it, thread), _| {
+            it != node || (thread != status.thread && thread.index() < status.threads.into())
+        });
+        if !status.laggards.is_empty() {
+            self.laggards.insert((node, status.thread), status.laggards.clone());
+        }
         let pulse = &mut self.pulses[usize::from(node.0)];
         if pulse.boot.replace(status.boot) != Some(status.boot) {
             // Otherwise each change of coordinator would make every node settle again.
@@ -168,7 +181,9 @@ impl Health {
     pub(super) fn is_ready_to_lead(&self, node: NodeId) -> bool {
         let pulse = &self.pulses[usize::from(node.0)];
         let has_caught_up = pulse.has_been_ready.iter().all(|&it| it);
-        !pulse.is_leaving && (self.is_steady(node) || (self.is_welcome(node) && has_caught_up))
+        let is_awaited = pulse.alive_for < LONGEST_CATCHING_UP
+            && self.laggards.iter().any(|(&(leader, _), behind)| behind.contains(&node) && self.is_alive(leader));
+        !pulse.is_leaving && !is_awaited && (self.is_steady(node) || (self.is_welcome(node) && has_caught_up))
     }
 
     pub(super) fn must_go(&self, node: NodeId, context: &Context) -> bool {

@@ -1,5 +1,7 @@
 //! Every thread's side of its talk with the coordinator.
 
+use std::collections::BTreeSet;
+
 use crate::{
     Event, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
@@ -82,6 +84,7 @@ impl Reporter {
         let served = led.iter().filter_map(|&(shard, replica)| {
             replica.last_service(context.now).map(|(incarnation, ago)| (shard, incarnation, ago))
         });
+        let laggards: BTreeSet<NodeId> = led.iter().flat_map(|(_, replica)| replica.laggards(context.now)).collect();
         let is_disk_hung = flush_takes > LONGEST_FLUSH;
         self.steady.take_if(|_| is_disk_hung || context.is_store_behind);
         let status = Status {
@@ -91,6 +94,7 @@ impl Reporter {
             is_disk_hung,
             is_store_behind: context.is_store_behind,
             is_ready_to_lead,
+            laggards: laggards.into_iter().collect(),
             steady_for: context.now - self.steady_since(context.now),
             life: self.life(context),
             sent: context.wall_time(),

@@ -63,6 +63,8 @@ pub struct Status {
     pub is_store_behind: bool,
     /// Its replicas have caught up, and its store has not fallen behind lately.
     pub is_ready_to_lead: bool,
+    /// The voters that its leaders find behind. One whose entries are held up on the way cannot tell that itself.
+    pub laggards: Vec<NodeId>,
     /// How long coordinators have answered this thread without a break, while its store kept up. A new one cannot know.
     pub steady_for: Micros,
     pub life: Life,

@@ -21,18 +21,24 @@ impl Replica {
         }
     }
 
+    /// A leader's voters that lack what it had committed a second ago.
+    pub fn laggards(&self, now: Micros) -> impl Iterator<Item = NodeId> {
+        let due = self.commit_history.a_second_ago(now).unwrap_or(self.consensus.commit());
+        self.consensus.members().voters.iter().copied().filter(move |&voter| self.consensus.matched(voter) < due)
+    }
+
     pub fn status(&self, context: &Context) -> Option<ReplicaStatus> {
         let filling = self.leading.as_ref().filter(|leader| !leader.state_machine().is_serving(&context.layout));
         let undecided = self.leading.as_ref().map_or(0, |leader| leader.state_machine().head.undecided.len());
         let share = self.leading.as_ref().map(|leader| &leader.state_machine().head.share);
         let commit = self.consensus.commit();
-        let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         // A leader that is to leave stays while none of its successors can be elected, as when they are cut off from each other.
         let members = self.consensus.members();
         let cannot_leave = members.leaving == Some(context.id)
             && members.joining.is_none()
             && self.handover.failures() as usize >= members.voters.len() - 1;
-        let is_awaited = |&voter: &NodeId| self.consensus.matched(voter) < due || (cannot_leave && voter != context.id);
+        let is_awaited =
+            |&voter: &NodeId| self.laggards(context.now).any(|it| it == voter) || (cannot_leave && voter != context.id);
         let callers = self.leading.iter().flat_map(|leader| leader.earlier_callers());
         let still_calling: BTreeSet<NodeId> = callers.filter(|&it| !self.consensus.members().includes(it)).collect();
         let unwell_peers = self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?)));

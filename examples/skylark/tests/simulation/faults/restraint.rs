@@ -145,8 +145,8 @@ fn a_machine_that_is_slow_whenever_it_leads_is_tried_less_and_less_often() {
     assert!(tries[3] - tries[2] > tries[1] - tries[0] + 5 * SECOND, "{tries:?}");
 }
 
-/// A machine has been cut off, and has been back for this `span`, behind a fellow whose links are too narrow for it to catch up.
-fn machine_that_is_behind_leads_nothing_for(span: Micros) {
+#[test]
+fn a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows() {
     let mut peak = Peak::new();
     let victim = peak.pick_victim();
     let led = peak.led_by(victim);
@@ -157,7 +157,7 @@ fn machine_that_is_behind_leads_nothing_for(span: Micros) {
 
     peak.mend_everything();
     peak.set_handicap(fellow, Some(Handicap::NarrowLinks(5 * MILLISECOND)));
-    peak.pass(span);
+    peak.pass(12 * SECOND);
     let taken = peak.led_by(victim);
     assert!(peak.shards_waiting_for(victim) > 0, "it has caught up");
     assert_eq!(taken, [], "it leads while it is behind");
@@ -165,17 +165,6 @@ fn machine_that_is_behind_leads_nothing_for(span: Micros) {
     peak.mend_everything();
     peak.pass(3 * SECOND);
     assert_eq!(peak.led_by(victim), led, "not every shard has gone back");
-}
-
-#[test]
-fn a_machine_that_is_back_and_behind_one_of_its_fellows_leads_nothing_for_five_seconds() {
-    machine_that_is_behind_leads_nothing_for(5 * SECOND);
-}
-
-#[test]
-#[should_panic(expected = "it leads while it is behind")] // Known issue: journal/bugs/leads-while-behind.md
-fn a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows() {
-    machine_that_is_behind_leads_nothing_for(12 * SECOND);
 }
 
 #[test]

@@ -1699,3 +1699,44 @@ A third model, which wrote neither change, read the next one, its two traces, an
 | "Let the storm's judge read labels that the cluster adds" | **As strict,** as above. |
 
 The simulator has since been made to heal after such a violation too, and a finding of the healing comes first. Both seeds pass it. That change only adds checks, and has no verdict.
+
+## A reader's verdicts on the changes from the manual's folders to maps and serial runs
+
+These are model-labelled. A model that wrote none of the changes read the diffs, and ran nothing. Commits that only mend a path in a comment are left out.
+
+### Eased
+
+| what changed | verdict |
+|---|---|
+| "Mend four scenarios of the independent check": a backup is struck only once it has had an answer. | **Eased in timing.** The old demand was wrong, since 4 is the documented exit code when nothing answers. But the blow now avoids the very window that failed. To mend it, strike as before, and after a 4 with no answer run the backup again and demand 0. |
+| The same: `grow` and a struck backup wait until every shard has a leader. | **Eased in timing.** The failure needed only an ingress that listens. Neither command now begins during an election, though a backup promises to wait for a leader. To mend it, wait only for an ingress. The 15 s bound on leaders is new and stricter. CI runs none of these scenarios. |
+| "List a handback to a machine that is still behind as an open bug": a wait of 7 s became one of 5 s, and an expected failure at 12 s. | **Eased, and then restored** by "Hand no leaders back to a node that a leader finds behind", which fixes the system. The test is now **stricter** than at first: 12 s, and the machine must still be behind. The test of 5 s went, and this one covers it. No test waits out the fix's 30 s. |
+
+### Checkers and judges
+
+| what changed | verdict |
+|---|---|
+| "Pause handovers for balance after contested elections": the marks on seeds 431 and 451 go. | **Stricter.** No seed is excused. The seeds have moved since, so it is `futile_handovers.rs` that holds both stories. |
+| The same: `unexplained` counts no vote of a dead or hung voter for a successor. | **A wrong rule, replaced by one as strict.** It demanded a move that would have left no quorum. The shard must still have a leader, not be stalled, and name what it waits for, and every workflow must end. The script demands that the move ends once the link is mended. The quorum checker's rule is only moved. |
+| "Mend four scenarios of the independent check": leaders are counted by Raft group. | **As strict.** The formula is the same, and so is the count without shared shards. |
+| The same: a checkout may pass a shard without a quorum. | **Looser, rightly, with `--log-once`,** and only if that shard's leader runs and the step has a carrier. No charge passes the payment's shard, and no reply the home. Four forgeries show it. **As strict** without that flag. |
+| "Answer reads after a round trip, with no write": `check_points` lets a change of members have a query's index. | **Gone with its mechanism.** A query no longer reserves an index. Actions are checked as before, and what a query read must still be saved. `fresh_reads` and two mutations are new. `read-without-a-point` has a scripted catcher in place of a seed. |
+| "Storm reads, serial runs, maps, agents, restores and a Kafka topic" and "Storm linked agents, large bodies and totals" | **Stricter.** The old loads keep their faults and rules. Only the new fault `restore-all` voids answers, those since its backup began. |
+
+### Tests, cases and ceilings
+
+| what changed | verdict |
+|---|---|
+| "Bring a cold build and test on two cores nearer to ten minutes": 186 scripted tests and one sweep are marked slow. | **As strict in CI.** In tests it adds 187 identical lines and removes none, so the six `should_panic` beside them stay. The slow tier has every feature and runs whole targets, and its list of tests lost no name. A plain `cargo test` and the default `.ci/quick` now skip the 186. |
+| "Refuse changing defaults that went unnoticed, and workers with an earlier SDK": Rust's test loses its mark, and demands a refusal where it demanded equal readings. | **As strict.** A refusal is the rule for any changing default. The old assertion still fails across two threads, and "Say who can meet each open loss and wrong answer" keeps it as an expected failure. |
+| The same: in TypeScript, a changing default with private fields must pause its run. | **Stricter.** The old test let a replay differ. A constant default must still work, now in three classes, and the changelog has the step. |
+| The same: the cases run with `TIDEWATER_TEST_OLD_WORKERS`, and greetings name version 3. | **As strict.** It only skips the new refusal, which `tools/upgrade` tests without it. It is set for all cases, so no case can show that refusal. |
+| "Answer reads after a round trip, with no write" and "Cancel many children in linear time, and let other runs pass a crowd of them": larger bodies in the test of gzip and in two cases | **As strict.** They follow the limit from 64 KiB to 1 MiB, and the edge is still tested to the byte. |
+| `a_loop_that_ignores_every_failure…` is unchanged, but its "files" now stop at the total of 1 GiB, by its author's note. | **Gone with its mechanism.** Its words fit both limits. `what_steps_hand_one_another_counts_as_input` still holds the 64 MiB. |
+| "Add a Python tutorial, and give the coding pages all three languages": the READMEs' tests leave `sdks/check`. | **As strict.** It calls `tools/manual/check`, which runs both tests in both languages, and checks their types. They use the checkout's SDKs, while the shop's tests still use installed packages. Only TypeScript's `withMock` is no longer run from one. |
+| "Document steps in PostgreSQL, time them, and keep simulations' records apart": a rerun is shown by another backend's pid. | **As strict.** A crash may reset the old sign, a row's number. Each row must still be there once. |
+| "Count a step that is still running against its permit, and against its map's bound", "Keep a Call from a function whose second parameter is hidden or has a default", "Have a step wait rather than write a schema's fallback over a stored variant" and "Give a workflow the flow's time through stored functions and uptimes, and repeat gauss" | **Stricter.** Expected failures now demand the right answer. "Narrow three known issues to what is left of them" marks only new tests. |
+| "Show that a replica confirms no read of a leader that it has left", and the wait for a leader in "Refuse a map of a step that takes several arguments, and say what a deadline does to its bound" | **Stricter.** The first adds four stories. The second had passed under its own mutation, whose catcher it is again since "Have a scripted test catch the early acknowledgement of a serial start". |
+| "An ending's row is put together in a buffer that is kept" and "Lower the ceilings, and say why entries are compressed" | **Stricter.** Nine ceilings fell, and none rose. |
+| "Number this release 0.2.0", "Mend the Python tests of maps, and give the latest figures", "Test the file's log_once, and a follower that takes an increment in", "Let a successor win that needs a slow disk's vote" and "Add steps that are transactions in the application's PostgreSQL" | **As strict.** A version, the type of an error with the same words, and helpers that moved. The scripts of CI otherwise only gain checks. |
+| "Measure faults and overloads at the peak with one script" and "End the retry storm even if its backlog never shrinks" | **Benchmarks, which no test asserts.** A kill's limit of 4,500 late became issue 65's 3,000 beyond a calm run, which is looser if a calm run has over 1,500. Refusals now count at the first attempt, and a client that gives up counts against the storm. |

@@ -56,7 +56,7 @@ The judge of `desk` was given eight forgeries of an honest record, such as a sec
 Scenarios 3 to 5 fail alike on the build from before these features, with no flag. None is in CI. The scenarios of failures 2 to 6 were mended afterwards:
 
 - Leaders are counted by Raft group, with the same tolerance.
-- A command is run only once an ingress knows the leaders, and a backup is struck only once it has had an answer.
+- A command is run only once an ingress answers. A backup that is struck before its first answer may exit with 4, and must then succeed when it is run again.
 - Logging once, a checkout may pass a shard without a quorum only if that shard's leader runs, and the step has a carrier. The payment's shard and the home must still save what passes their barriers.
 
 ### Runs with no verdict, and changes to the judges

@@ -180,30 +180,34 @@ func BackupUnderBlows(s *Saboteur) {
 	})
 }
 
-func (s *Saboteur) strikeBackup(words string) *exec.Cmd {
+type struckBackup struct {
+	*exec.Cmd
+	words       string
+	wasAnswered bool // before the blow
+}
+
+func (s *Saboteur) strikeBackup(words string) struckBackup {
 	command := s.command(words)
 	command.Stdout, command.Stderr = os.Stdout, os.Stdout
-	s.awaitLeaders()
+	s.awaitIngress()
 	must(command.Start())
 	time.Sleep(20 * time.Millisecond)
 	waitUpTo(150)
-	// A backup whose very first request gets no answer takes the cluster for stopped, and ends.
-	for command.Process.Signal(syscall.SIGSTOP); isAlive(command.Process.Pid) && !hasBeenAnswered(command.Process.Pid); {
-		command.Process.Signal(syscall.SIGCONT)
-		time.Sleep(10 * time.Millisecond)
-		command.Process.Signal(syscall.SIGSTOP)
-	}
+	command.Process.Signal(syscall.SIGSTOP)
+	wasAnswered := regexp.MustCompile(fmt.Sprintf(`pid=%d,.*bytes_received:`, command.Process.Pid)).Match(run("ss", "-HOtnpi"))
 	s.dealBlow()
 	command.Process.Signal(syscall.SIGCONT)
-	return command
+	return struckBackup{command, words, wasAnswered}
 }
 
-func hasBeenAnswered(pid int) bool {
-	return regexp.MustCompile(fmt.Sprintf(`pid=%d,.*bytes_received:`, pid)).Match(run("ss", "-HOtnpi"))
-}
-
-func (s *Saboteur) finishBackup(command *exec.Cmd) {
-	if err := command.Wait(); err != nil {
-		s.Client.Defect("%v: %v", command.Args[1:], err)
+// A backup whose very first request gets no answer exits with 4, as documented. It must then succeed when it is run again.
+func (s *Saboteur) finishBackup(backup struckBackup) {
+	const unreachable = 4
+	if err := backup.Wait(); backup.ProcessState.ExitCode() == unreachable && !backup.wasAnswered {
+		s.awaitIngress()
+		s.operate(backup.words)
+	} else if err != nil {
+		s.Client.Defect("%v: %v", backup.words, err)
 	}
+	s.demandLeaders()
 }

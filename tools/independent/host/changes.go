@@ -133,21 +133,30 @@ func WhileSplitting(shards int, fault Fault) Fault {
 		interrupted.Process.Kill()
 		interrupted.Wait()
 		fault(s)
-		s.awaitLeaders()
+		s.awaitIngress()
 		s.during(record.Fault{Name: grow + ", again"}, func() { s.operate(grow) })
+		s.demandLeaders()
 	}
 }
 
-// awaitLeaders is for before a command, which does not wait for a cluster that is still starting.
-// The shards that a split has only begun may have none yet.
-func (s *Saboteur) awaitLeaders() {
+// awaitIngress is for before a command, which takes a cluster that does not answer at all for stopped.
+func (s *Saboteur) awaitIngress() {
+	s.demandView("answered", func(record.Shard) bool { return false })
+}
+
+// The shards that a split has only begun may have no leader yet.
+func (s *Saboteur) demandLeaders() {
+	s.demandView("knew the leaders", func(shard record.Shard) bool { return shard.Leader == "" && shard.SplitFrom == "" })
+}
+
+func (s *Saboteur) demandView(what string, isAmiss func(record.Shard) bool) {
 	const patience = 15 * time.Second
-	hasLeaders := within(patience, func() bool {
+	isSeen := within(patience, func() bool {
 		view, ok := s.Client.ViewAny()
-		return ok && !slices.ContainsFunc(view.Shards, func(shard record.Shard) bool { return shard.Leader == "" && shard.SplitFrom == "" })
+		return ok && !slices.ContainsFunc(view.Shards, isAmiss)
 	})
-	if !hasLeaders {
-		s.Client.Defect("no ingress knew the leaders %v after a fault, at %v", patience, record.Now())
+	if !isSeen {
+		s.Client.Defect("no ingress %s within %v, at %v", what, patience, record.Now())
 	}
 }
 

@@ -5,7 +5,7 @@ the build of the time; [docs/reference/performance.md](../docs/reference/perform
 words, which [ownership](ownership.md#words) translates.
 
 [Releases](release-notes.md) maps their numbers to commits. [The bugs](bugs/README.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and
-the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-check-3.md), [fourth](promise-check-4.md), [fifth](promise-check-5.md), [sixth](promise-check-6.md), [seventh](promise-check-7.md), [eighth](promise-check-8.md), [ninth](promise-check-9.md), [tenth](promise-check-10.md), [eleventh](promise-check-11.md), [twelfth](promise-check-12.md), [thirteenth](promise-check-13.md) and [fourteenth](promise-check-14.md) checks of the promises go with it, and so does [what became of the admitted limits](admitted-limits.md).
+the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-check-3.md), [fourth](promise-check-4.md), [fifth](promise-check-5.md), [sixth](promise-check-6.md), [seventh](promise-check-7.md), [eighth](promise-check-8.md), [ninth](promise-check-9.md), [tenth](promise-check-10.md), [eleventh](promise-check-11.md), [twelfth](promise-check-12.md), [thirteenth](promise-check-13.md), [fourteenth](promise-check-14.md) and [fifteenth](promise-check-15.md) checks of the promises go with it, and so does [what became of the admitted limits](admitted-limits.md).
 
 ## The data path
 

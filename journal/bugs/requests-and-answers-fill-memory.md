@@ -16,6 +16,9 @@ The budget for requests did not know those signals. Nothing counted the answers 
 
 Both are counted. Answers of over 1 KiB at a node's barriers get a sixteenth of its memory.
 
+It came back once reads no longer waited for a flush, since the shards could then fill the ingress's third of the memory. That budget counts an answer's length, but the JSON's buffer had doubled for its last byte, to 1.8 MB.
+The ingress now copies such an answer into a buffer that fits. The case failed in two runs of four before that, and in none of nine after.
+
 ## Test
 
 `tools/cases/run http/with-start-fills-memory`, `tools/cases/run http/k57-large-queries-fill-memory`.

@@ -55,7 +55,7 @@ impl Piece {
             (false, true) => (answer, Some(account.charge(bytes + BYTES_OF_A_STREAM))),
             (false, false) => (refusal_with(Bytes::from_static(REFUSAL)), None),
         };
-        answer.map(|bytes| Piece { bytes, _charge, _direct_request: Some(request) })
+        answer.map(|bytes| Piece { bytes: without_spare_room(bytes), _charge, _direct_request: Some(request) })
     }
 }
 
@@ -78,6 +78,18 @@ impl<B: Body> Answer<B> {
 
     fn no_room(request: Charge) -> Response<Answer<B>> {
         refusal_with(Answer { content: Content::Refusal(REFUSAL), request: Some(request), _unsent: None })
+    }
+}
+
+/// The budget counts an answer's length, but a buffer that grew by doubling can be twice as large.
+fn without_spare_room(bytes: Bytes) -> Bytes {
+    if is_small(bytes.len()) {
+        return bytes;
+    }
+    match bytes.try_into_mut() {
+        Ok(buffer) if buffer.capacity() > buffer.len() + buffer.len() / 8 => Bytes::copy_from_slice(&buffer),
+        Ok(buffer) => buffer.freeze(),
+        Err(shared) => shared,
     }
 }
 
@@ -104,7 +116,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
                 true => self.request.take(),
                 false => self.request.as_ref().map(|request| request.account.charge(bytes.len() + BYTES_OF_A_STREAM)),
             };
-            Piece { bytes, _charge, _direct_request: None }
+            Piece { bytes: without_spare_room(bytes), _charge, _direct_request: None }
         };
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(piece))))
     }
@@ -140,5 +152,22 @@ impl Buf for Piece {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_answer_holds_little_more_than_its_length() {
+        let mut grown = Vec::with_capacity(1_800_000);
+        grown.resize(900_000, b'x');
+        let kept = without_spare_room(grown.into()).try_into_mut().unwrap();
+        assert_eq!((kept.len(), kept.capacity()), (900_000, 900_000));
+
+        let tight = Bytes::from(vec![b'x'; 900_000]);
+        let address = tight.as_ptr();
+        assert_eq!(without_spare_room(tight).as_ptr(), address, "it was copied for nothing");
     }
 }

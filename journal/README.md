@@ -15,6 +15,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [full-size-2](full-size-2.md) | The same after the first rebuild, beside the floor |
 | [full-size-3](full-size-3.md) | The same after the second rebuild, and what other settings gave |
 | [full-size-4](full-size-4.md) | The same with a core for each node, and with chains logged once |
+| [full-size-5](full-size-5.md) | Release 0.2.0 beside the last one, the floor and the peers, and a run of ten minutes |
 | [earlier-figures](earlier-figures.md) | Workers, faults, peers, sleepers and real machines, as timed before 0.2.0 |
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |

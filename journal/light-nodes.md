@@ -3,7 +3,7 @@
 **Problem.** 80 nodes on 27 cores should take 30,000 checkouts a second with a p99 of 15 ms to the gateway, logging once. They had 37 to 44, and [the floor](floor.md) has 13.7.
 
 **Verdict: the target is missed, and no change of threads, timers or sockets comes near it.** One change is kept: a busy thread in a crowd yields before it sleeps, which read 20.8 / 35.0 ms for about 25 / 44 in one series.
-It gains nothing on real machines, where a node has its cores anyway.
+In [whole runs](full-size-5.md#the-two-gains-of-a-shared-host-apart) it lowered the median by 3 to 18%, and the p99 in two of three. It gains nothing on real machines, where a node has its cores anyway.
 
 ## How it was measured
 

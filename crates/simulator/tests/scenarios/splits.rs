@@ -60,12 +60,12 @@ fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two
     let all: Vec<RowName> = stage.scan(ALPHA, VALUES.name()).unwrap().into_iter().map(|(key, _)| key).collect();
     assert_eq!(all.len(), 100);
 
-    // First pages are asked for all the time, so some come due while the release is logged and not saved.
+    // First pages are asked for more often than a round trip takes, so some come due while the release is logged and not saved.
     split_alpha(&mut stage);
     let mut first_pages: Vec<Ticket> = vec![];
     while times_at(SplitStage::Released, &stage) == 0 {
         first_pages.push(stage.ask(Scan::new().request().unwrap()));
-        stage.run_for(MILLISECOND);
+        stage.run_for(MILLISECOND / 10);
     }
     stage.run_for(4 * MILLISECOND);
 
@@ -75,7 +75,7 @@ fn a_scan_of_many_pages_meets_each_row_once_though_a_release_is_lost_between_two
     stage.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Split(_), .. }));
     stage.await_new_leader(ALPHA);
     let mut scans = vec![];
-    for &ticket in first_pages.iter().rev().take(20) {
+    for &ticket in first_pages.iter().rev().take(200) {
         stage.until(|cluster| cluster.response(ticket).is_some());
         let mut scan = Scan::new();
         scan.take(stage.response(ticket).unwrap());

@@ -1740,3 +1740,13 @@ These are model-labelled. A model that wrote none of the changes read the diffs,
 | "An ending's row is put together in a buffer that is kept" and "Lower the ceilings, and say why entries are compressed" | **Stricter.** Nine ceilings fell, and none rose. |
 | "Number this release 0.2.0", "Mend the Python tests of maps, and give the latest figures", "Test the file's log_once, and a follower that takes an increment in", "Let a successor win that needs a slow disk's vote" and "Add steps that are transactions in the application's PostgreSQL" | **As strict.** A version, the type of an error with the same words, and helpers that moved. The scripts of CI otherwise only gain checks. |
 | "Measure faults and overloads at the peak with one script" and "End the retry storm even if its backlog never shrinks" | **Benchmarks, which no test asserts.** A kill's limit of 4,500 late became issue 65's 3,000 beyond a calm run, which is looser if a calm run has over 1,500. Refusals now count at the first attempt, and a client that gives up counts against the storm. |
+
+### The commits that followed
+
+The same model read these.
+
+| what changed | verdict |
+|---|---|
+| "Strike backups before their first answer too, and run commands amid elections" | **Both easings are undone.** The blow has its old timing. A 4 is excused only if the backup had had no answer, and its second run must succeed. Commands wait only for an ingress, and leaders are demanded within 15 s afterwards. Its author did not see whether a run reached that excuse. |
+| "Ask for first pages ten times as often, now that a scan waits for no flush" | **Stricter.** Ten times as many scans cover the same 20 ms, with the same assertions. Faster reads had made the test miss `scan-names-an-unsaved-child`, and its author saw it catch that again. |
+| "Keep no spare room beside a large answer that waits for its client" and "List the new tests" | **Stricter.** A case failed, the system was fixed, and the case is unchanged. The list gains 46 names and loses none. |

@@ -45,7 +45,7 @@ On real processes, `skylark chaos kill-carrier` passed four runs of four, with a
 
 On later builds, seeds 1,500 to 3,000 of the first sweep passed, and so did 300 more of each sweep of overrides, and the sweeps of questions and streams.
 
-**On `c59b21e2`, seeds 0 to 20,000 of the first sweep all passed,** in 22 minutes on five cores:
+**Seeds 0 to 20,000 of the first sweep all passed on `c59b21e2`, and again on `24ea1945`,** the last change to the product in 0.2.0. They take 22 minutes on five cores:
 
     TIDEWATER_SEEDS=0..20000 cargo test --profile ci --workspace --all-features --test seeds -- chains_that_are_logged_once
 
